@@ -62,11 +62,13 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Closing a Python client beside `io` wrappers](decisions/python-wrappers.md)
 - [The read path: cold reads, the readers' CPU time and small calls](decisions/read-path.md)
 - [Refused bytes stay in the cache](decisions/refused-bytes.md)
+- [Repair in partial sums, with a guaranteed share](decisions/repair-in-partial-sums.md)
 - [Fan-out or chain replication](decisions/replication-fan-out.md)
 - [Splitting the client's router](decisions/request-routing.md)
 - [Reserved space](decisions/reservations.md)
 - [A restore of a directory returns one state](decisions/restore-one-state.md)
 - [Copying references in pages](decisions/resync-pages.md)
+- [A returning server gets only what it missed](decisions/returning-servers.md)
 - [Revocable inode leases](decisions/revocable-inode-leases.md)
 - [The rolling upgrade to format 3](decisions/rolling-upgrade.md)
 - [One lock per node instead of shards](decisions/runtime-lock.md)

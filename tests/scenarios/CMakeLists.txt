@@ -32,6 +32,18 @@ seamfs_add_rule_test(S4.watermark_disk scenario_test
 seamfs_add_rule_test(D2.abandoned scenario_test
                      LostChunkTest.BackupDropsAnAbandonedReference)
 seamfs_add_rule_test(R5.digest scenario_test LargeFileResyncTest.FindsAnOverwriteBeyondTheFirstPage)
+seamfs_add_rule_test(resync.changes scenario_test
+                     LargeFileResyncTest.ListsOnlyTheFirstPageAndTheChangedRegion)
+seamfs_add_rule_test(repair.partial_sums scenario_test
+                     RepairCostTest.NoServerReceivesMoreThanOneFragmentForARebuild)
+seamfs_add_rule_test(repair.file_digests scenario_test
+                     RepairCostTest.RestartListsNoFragmentOfACompleteFile)
+seamfs_add_rule_test(repair.rising_share scenario_test
+                     RepairLinkTest.StripesThatLackTwoFragmentsTakeMoreFromASaturatingSurvey)
+seamfs_add_rule_test(scrub.signatures scenario_test
+                     RepairCostTest.ScrubTransfersNoIntactFragmentAndFindsOneWrongBit)
+seamfs_add_rule_test(S4.sum scenario_test RepairCostTest.SumWithWrongParityIsNotStored)
+seamfs_add_rule_test(S4.file_digest scenario_test RepairCostTest.OldDiskGetsTheFragmentsThatItLacks)
 seamfs_add_rule_test(D2.truncate scenario_test
                      LostChunkTest.BackupDeletesOnlyTheChunksAboveAMissedTruncate)
 seamfs_add_rule_test(D2.eviction scenario_test

@@ -8,7 +8,6 @@
 namespace seamfs::simulation {
 namespace {
 
-constexpr size_t kWriterCount = 48;
 constexpr uint64_t kDiskBytesPerSecond = 1'000'000;
 constexpr uint64_t kDataCount = 3;  // On six servers.
 
@@ -18,7 +17,7 @@ class RepairPacingTest : public testing::Test {
 
   static ClusterOptions make_options() {
     ClusterOptions options{.server_count = 6,
-                           .client_count = kWriterCount,
+                           .client_count = 48,
                            .manager = {.group_count = 12},
                            .disk = {.write_bytes_per_second = kDiskBytesPerSecond}};
     options.manager.stripes.min_stripe_bytes = options.manager.stripes.min_fragment_bytes = kKiB;
@@ -26,7 +25,9 @@ class RepairPacingTest : public testing::Test {
     options.disk.store.checkpoint_bytes = 64 * kMiB;
     options.disk.store.checkpoint_change_count = 10'000;
     options.disk.store.scrub_interval = 1h;
-    options.disk.store.packing.cache_bytes = 16 * kMiB;
+    options.disk.store.row_cache_bytes = 16 * kMiB;
+    options.disk.store.step_chunk_count = 128;
+    options.disk.store.packing = {};
     return options;
   }
 
@@ -68,7 +69,7 @@ class RepairPacingTest : public testing::Test {
   // Returns the survey's rate.
   double fill_cluster(Duration duration = 8s) {
     EXPECT_TRUE(cluster.connect_clients());
-    for (size_t index = 0; index < kWriterCount; ++index) {
+    for (size_t index = 0; index < cluster.get_options().client_count; ++index) {
       writers.push_back({{cluster, index, fmt::format("survey-{}", index)}});
     }
     run_survey_for(duration / 4);
@@ -132,25 +133,27 @@ TEST_F(RepairPacingTest, SaturatingSurveyAndRepairBothKeepAShare) {
   EXPECT_GE(loaded_rate, 1.0 / 3);
 }
 
-// A stripe occupies a link for 13 ms, as one of 1.5 MB does at 120 MB/s.
+// A fragment occupies a link for 1.6 ms, as one of 128 KiB does at 80 MB/s.
 class RepairLinkTest : public RepairPacingTest {
  protected:
-  static constexpr size_t kServerCount = 14;
-  static constexpr uint64_t kLinkBytesPerSecond = 3'200'000;
+  static constexpr double kLinkBytesPerSecond = 3'200'000;
+  static constexpr uint64_t kFragmentBytes = 5 * kKiB;
 
-  RepairLinkTest() : RepairPacingTest(make_link_options()) {
-    batch_bytes = 40 * kKiB;
-    for (size_t index = 0; index < kServerCount; ++index) {
+  explicit RepairLinkTest(size_t server_count = 14, uint32_t data_count = 8)
+      : RepairPacingTest(make_link_options(server_count, data_count)), data_count(data_count) {
+    batch_bytes = data_count * kFragmentBytes;
+    for (size_t index = 0; index < server_count; ++index) {
       cluster.get_fabric().set_link_rates(get_server_name(index), kLinkBytesPerSecond,
                                           kLinkBytesPerSecond);
     }
   }
 
-  static ClusterOptions make_link_options() {
+  static ClusterOptions make_link_options(size_t server_count, uint32_t data_count) {
     ClusterOptions options = make_options();
-    options.server_count = kServerCount;
-    options.manager.group_count = kServerCount;
-    options.manager.stripes.max_data_count = 8;
+    options.server_count = server_count;
+    options.client_count = 2 * server_count;
+    options.manager.group_count = server_count;
+    options.manager.stripes.max_data_count = data_count;
     options.manager.replacement_timeout = 2s;
     options.network.min_latency = 900us;
     options.network.max_latency = 1100us;
@@ -166,46 +169,106 @@ class RepairLinkTest : public RepairPacingTest {
 
   struct Repair {
     double link_share = 0;  // Of the bytes that decoding needs.
+    // The rebuilt bytes over the capacity of the links that the survey leaves.
+    double leftover_share = 0;
     double survey_rate = 0;
     Duration p99_latency{};
   };
 
-  Repair repair_lost_server(TargetId target) {
-    const size_t fragment_count = count_fragments(target);
-    cluster.stop_server(target);
-    run_survey_until([&] { return cluster.get_map().targets.at(target).is_out(); });
+  // Measures from the moment at which the servers are out, for at most `max_duration`.
+  Repair repair_lost_servers(const std::vector<TargetId>& targets, Duration max_duration = 60s) {
+    const auto rebuilt_count = std::make_shared<size_t>();
+    cluster.add_message_observer([rebuilt_count](const MessageView& message) {
+      for (const auto& request : message.header.fragment_requests().requests()) {
+        *rebuilt_count += request.has_rebuild() ? 1 : 0;
+      }
+    });
+    size_t lost_count = 0;
+    for (const TargetId target : targets) {
+      lost_count += count_fragments(target);
+      cluster.stop_server(target);
+    }
+    run_survey_until([&] { return cluster.get_map().targets.at(targets.back()).is_out(); });
     const Duration start_time = cluster.get_time();
     sync_latencies.clear();
-    const double survey_rate = run_survey_until(
-        [&] { return cluster.is_fully_replicated() || cluster.get_time() > start_time + 60s; });
-    const std::chrono::duration<double> duration = cluster.get_time() - start_time;
-    const int member_count = cluster.get_map().stripe_sets.begin()->second.members_size();
-    const Repair repair{static_cast<double>(fragment_count * batch_bytes) / duration.count() /
-                            member_count / kLinkBytesPerSecond,
-                        survey_rate, take_p99_latency()};
-    fmt::print("fragment_count={} seconds={:.2f} link_share={:.2f} survey_rate={:.0f} p99={}\n",
-               fragment_count, duration.count(), repair.link_share, survey_rate,
-               format_time(repair.p99_latency));
+    *rebuilt_count = 0;
+    Repair repair;
+    repair.survey_rate = run_survey_until([&] {
+      return cluster.is_fully_replicated() || cluster.get_time() > start_time + max_duration;
+    });
+    const double seconds = (cluster.get_time() - start_time) / 1.0s;
+    const auto is_up = [](const auto& entry) { return entry.second.is_up(); };
+    const double capacity =
+        static_cast<double>(std::ranges::count_if(cluster.get_map().targets, is_up)) *
+        kLinkBytesPerSecond;
+    const double rate =
+        static_cast<double>(std::min(lost_count, *rebuilt_count) * kFragmentBytes) / seconds;
+    repair.link_share = rate * data_count / capacity;
+    repair.leftover_share =
+        rate / (capacity - repair.survey_rate * (data_count + 3) * kFragmentBytes);
+    repair.p99_latency = take_p99_latency();
+    fmt::print(
+        "lost_count={} seconds={:.2f} bytes_per_second={:.0f} link_share={:.2f} "
+        "leftover_share=1/{:.1f} survey_rate={:.0f} p99={}\n",
+        lost_count, seconds, rate, repair.link_share, 1 / repair.leftover_share, repair.survey_rate,
+        format_time(repair.p99_latency));
     return repair;
   }
+
+  void verify_repair_under_survey(Duration fill_duration) {
+    const double peak_rate = fill_cluster(fill_duration);
+    max_rate = 0.6 * peak_rate;
+    run_survey_for(1s);
+    sync_latencies.clear();
+    run_survey_for(1s);
+    const Duration healthy_p99_latency = take_p99_latency();
+    fmt::print("peak_rate={:.0f} healthy_p99={}\n", peak_rate, format_time(healthy_p99_latency));
+    const Repair repair = repair_lost_servers({6});
+    EXPECT_TRUE(cluster.is_fully_replicated());
+    // Half of the limit of a decoding that transfers data_count + 1 fragments.
+    EXPECT_GE(repair.leftover_share, 0.5 / (data_count + 1));
+    EXPECT_GE(repair.survey_rate, 0.97 * max_rate);
+    EXPECT_LE(repair.p99_latency, 2 * healthy_p99_latency);
+    max_rate = -1;
+    run_survey_for(2s);
+    expect_no_demotion();
+  }
+
+  void expect_no_demotion() {
+    for (const auto& [id, target] : cluster.get_map().targets) EXPECT_FALSE(target.is_slow()) << id;
+  }
+
+  const uint32_t data_count;
 };
 
+// The bounds leave room for other schedules. journal/measurements/repair-rate.md has the values.
 TEST_F(RepairLinkTest, RepairUsesWhatTheSurveyLeavesOfTheLinks) {
-  const double peak_rate = fill_cluster(1s);
-  max_rate = 0.6 * peak_rate;
-  run_survey_for(1s);
-  sync_latencies.clear();
-  run_survey_for(1s);
-  const Duration healthy_p99_latency = take_p99_latency();
-  fmt::print("peak_rate={:.0f} healthy_p99={}\n", peak_rate, format_time(healthy_p99_latency));
-  const Repair loaded = repair_lost_server(6);
+  verify_repair_under_survey(500ms);
+}
+
+TEST_F(RepairLinkTest, IdleRepairFillsTheLinksAndDemotesNoServer) {
+  fill_cluster(2s);
   max_rate = -1;
-  const Repair idle = repair_lost_server(5);
-  // The bounds leave room for other schedules. journal/measurements/repair-rate.md has the values.
-  EXPECT_GE(idle.link_share, 0.55);
-  EXPECT_GE(loaded.link_share, 0.17);
-  EXPECT_GE(loaded.survey_rate, 0.97 * max_rate);
-  EXPECT_LE(loaded.p99_latency, 3 * healthy_p99_latency);
+  EXPECT_GE(repair_lost_servers({5}).link_share, 0.55);
+  expect_no_demotion();
+}
+
+TEST_F(RepairLinkTest, StripesThatLackTwoFragmentsTakeMoreFromASaturatingSurvey) {
+  fill_cluster(1s);
+  EXPECT_GE(repair_lost_servers({5, 6}, 3s).link_share, 0.33);
+}
+
+class RepairScaleTest : public RepairLinkTest, public testing::WithParamInterface<size_t> {
+ protected:
+  RepairScaleTest() : RepairLinkTest(GetParam(), /*data_count=*/12) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ServerCount, RepairScaleTest, testing::Values(20, 40, 80, 120));
+
+// Takes minutes. Run it with --gtest_also_run_disabled_tests.
+TEST_P(RepairScaleTest, DISABLED_RateGrowsWithTheServerCount) {
+  verify_repair_under_survey(2s);
+  repair_lost_servers({5});
 }
 
 }  // namespace

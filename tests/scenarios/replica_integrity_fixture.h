@@ -60,7 +60,10 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
         --remaining_omission_count;
         // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
         auto& page = const_cast<wire::ListingPage&>(item.page());
-        page.mutable_items()->DeleteSubrange(static_cast<int>(chunk_index) + 1, 1);
+        page.mutable_items()->erase(
+            std::ranges::find_if(page.items(), [chunk_index](const auto& listed) {
+              return listed.key().position() == chunk_index + 1;
+            }));
       }
     });
   }

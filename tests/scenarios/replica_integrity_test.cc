@@ -142,6 +142,27 @@ TEST_F(LargeFileResyncTest, FindsAnOverwriteBeyondTheFirstPage) {
   save_chunks(kChunkCount, kInlineBytes);
   cluster.stop_server(backup);
   ASSERT_OK(save_range(file, get_range(kChunkCount - 2, kInlineBytes), 2));
+  // They forget which regions have changed.
+  for (const TargetId target : {primary, other_backup}) cluster.start_server(target);
+  run_resync();
+  ASSERT_OK(check_replicas(cluster));
+}
+
+TEST_F(LargeFileResyncTest, ListsOnlyTheFirstPageAndTheChangedRegion) {
+  save_chunks(kChunkCount, kInlineBytes);
+  cluster.run_for(1s);
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(file, get_range(kChunkCount - 2, kInlineBytes), 2));
+  EXPECT_LT(run_resync(), kChunkCount / 2);
+  ASSERT_OK(check_replicas(cluster));
+}
+
+TEST_F(LargeFileResyncTest, FindsAMissingChunkOutsideTheChangedRegions) {
+  save_chunks(kChunkCount, kInlineBytes);
+  delete_chunks(backup, {kChunkCount / 2, kChunkCount / 2 + 1});
+  cluster.run_for(1s);
+  cluster.stop_server(backup);
+  ASSERT_OK(save_range(file, get_range(kChunkCount - 2, kInlineBytes), 2));
   run_resync();
   ASSERT_OK(check_replicas(cluster));
 }

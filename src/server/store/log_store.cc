@@ -29,7 +29,7 @@ class LogStore final : public Store {
                       [this] { reclaimer_.handle_checkpoint(); }),
         reclaimer_(context_, segments_, catalog_, writer_, reader_, checkpointer_),
         queues_(context_, [this] { return reclaimer_.must_wait_for_space(); }),
-        scrubber_(context_, segments_, catalog_, reader_),
+        scrubber_(context_, segments_, catalog_, reader_, writer_),
         auditor_(context_, segments_, catalog_, reader_),
         maintenance_timer_(runtime),
         audit_timer_(runtime) {}

@@ -70,7 +70,9 @@ struct LogStoreOptions {
   // Bytes after which a step of compaction or scrubbing takes no further chunk.
   uint64_t step_bytes = 2 * kMiB;
   uint64_t compaction_bytes_per_second = 128 * kMiB;  // Not applied while space is low.
-  uint64_t scrub_bytes_per_second = 64 * kMiB;
+  uint64_t scrub_bytes_per_second = 16 * kGiB;        // A limit that no disk reaches.
+  // While the log is written, a scrub takes an eighth of the time, or more to reach this rate.
+  uint64_t loaded_scrub_bytes_per_second = 64 * kMiB;
   // Segments are checked for missing files at this interval, and damaged ones verified at this
   // rate.
   Duration audit_interval = std::chrono::seconds(1);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "server/store/metadata_files.h"
@@ -48,6 +49,15 @@ constexpr Version remove_unverified_mark(Version version) {
   return {version.epoch, version.sequence & ~kUnverifiedBit};
 }
 
+// The sum of hash_fragment() over a file's fragments of `epoch`. None has a higher epoch.
+struct EpochDigest {
+  uint64_t epoch = 0;
+  uint64_t hash_sum = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.hash_sum); }
+  bool operator==(const EpochDigest&) const = default;
+};
+
 // One group's part of a file. It exists while it has a size, a time, a layout or metadata.
 struct FileState {
   InodeId inode = 0;
@@ -62,7 +72,9 @@ struct FileState {
   std::string metadata;
   // Equal only for files with the same chunk indexes and versions. 0 if it is unknown: while
   // `stored_bytes` is not exact, and once the file has had a chunk of formats 1 to 3 or of epoch 0.
+  // For fragments, it is 1 plus the sum of hash_fragment().
   uint64_t chunk_digest = 0;
+  EpochDigest newest_fragments;
 
   [[nodiscard]] uint64_t get_size() const { return std::max(data_end, size_floor); }
 };

@@ -2,7 +2,9 @@
 
 #include <isa-l/erasure_code.h>
 
+#include <algorithm>
 #include <array>
+#include <random>
 
 #include "shared/stripe/matrix_multiplier.h"
 
@@ -91,12 +93,10 @@ BufferList compute_parity(std::span<const ExtentList> data_fragments, uint32_t p
       data_fragments, {0, length});
 }
 
-Buffer reconstruct_range(std::span<const ExtentList> sources,
-                         std::span<const uint32_t> source_indexes, uint32_t index,
-                         ByteRange range) {
-  const size_t data_count = sources.size();
-  SEAMFS_CHECK(source_indexes.size() == data_count && index < data_count + kMaxParityCount,
-               "data_count={} index={}", data_count, index);
+std::vector<uint8_t> compute_decoding_coefficients(std::span<const uint32_t> source_indexes,
+                                                   uint32_t index) {
+  const size_t data_count = source_indexes.size();
+  SEAMFS_CHECK(index < data_count + kMaxParityCount, "data_count={} index={}", data_count, index);
   const Matrix generator = make_generator_matrix(data_count);
   Matrix source_rows;
   for (const uint32_t source_index : source_indexes) {
@@ -113,6 +113,52 @@ Buffer reconstruct_range(std::span<const ExtentList> sources,
           gf_mul(generator[index * data_count + term], inverse[term * data_count + column]);
     }
   }
+  return row;
+}
+
+Buffer add_product(const ExtentList& sum, uint8_t coefficient, const ExtentList& fragment,
+                   uint64_t byte_count) {
+  Matrix row{1, coefficient};
+  return multiply_fragments(row, std::array{sum, fragment}, {0, byte_count}).front();
+}
+
+// Each half of the result is a sum of the fragment's blocks, with pseudorandom coefficients.
+Buffer compute_signature(const ExtentList& fragment) {
+  constexpr size_t kTableBytesPerCoefficient = 32;
+  constexpr size_t kRowCount = 2;
+  constexpr size_t kBlockBytes = kSignatureBytes / kRowCount;
+  constexpr size_t kBlockCount = kMaxFragmentBytes / kBlockBytes;
+  static Matrix tables = [] {
+    Matrix rows(kRowCount * kBlockCount);
+    std::minstd_rand generator;  // Its sequence is part of the wire format.
+    for (unsigned char& coefficient : rows) coefficient = 1 + generator() % 255;
+    Matrix result(rows.size() * kTableBytesPerCoefficient);
+    ec_init_tables(kBlockCount, kRowCount, rows.data(), result.data());
+    return result;
+  }();
+  Buffer signature = Buffer::allocate(kSignatureBytes);
+  std::ranges::fill(signature.get_mutable_bytes(), std::byte{});
+  for (const Extent& extent : fragment) {
+    const ByteRange range = extent.get_range();
+    SEAMFS_CHECK(range.end <= kMaxFragmentBytes, "fragment_bytes={}", range.end);
+    for (uint64_t position = range.begin, length = 0; position < range.end; position += length) {
+      const uint64_t block_offset = position % kBlockBytes;
+      length = std::min(range.end - position, kBlockBytes - block_offset);
+      unsigned char* output = to_library_pointer(signature.data() + block_offset);
+      std::array<unsigned char*, kRowCount> outputs{output, output + kBlockBytes};
+      ec_encode_data_update(length, kBlockCount, kRowCount, position / kBlockBytes, tables.data(),
+                            to_library_pointer(extent.data.data() + (position - range.begin)),
+                            outputs.data());
+    }
+  }
+  return signature;
+}
+
+Buffer reconstruct_range(std::span<const ExtentList> sources,
+                         std::span<const uint32_t> source_indexes, uint32_t index,
+                         ByteRange range) {
+  SEAMFS_CHECK(source_indexes.size() == sources.size(), "source_count={}", sources.size());
+  Matrix row = compute_decoding_coefficients(source_indexes, index);
   return multiply_fragments(row, sources, range).front();
 }
 

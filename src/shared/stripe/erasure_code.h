@@ -28,6 +28,20 @@ void encode_shape(FragmentShape shape, wire::FragmentShape* output);
 // Returns the parity fragments, each as long as the longest data fragment.
 BufferList compute_parity(std::span<const ExtentList> data_fragments, uint32_t parity_count);
 
+// Returns one coefficient for each of `source_indexes`, which name data_count distinct fragments.
+// The sum of their products with these fragments is fragment `index`.
+std::vector<uint8_t> compute_decoding_coefficients(std::span<const uint32_t> source_indexes,
+                                                   uint32_t index);
+
+// Returns the first `byte_count` bytes of `sum` + `coefficient` * `fragment`.
+Buffer add_product(const ExtentList& sum, uint8_t coefficient, const ExtentList& fragment,
+                   uint64_t byte_count);
+
+// Returns a linear hash of the fragment, so that the signatures of a stripe's parity are the parity
+// of the signatures of its data. It misses a difference with a probability of at most 2^-16.
+inline constexpr size_t kSignatureBytes = 1024;
+Buffer compute_signature(const ExtentList& fragment);
+
 // Returns `range` of fragment `index`. `sources` hold that range of data_count distinct fragments,
 // whose indexes are `source_indexes`.
 Buffer reconstruct_range(std::span<const ExtentList> sources,

@@ -63,5 +63,35 @@ TEST_F(ScrubberTest, ReportsUnrepairedCorruptionAgainAfterARestart) {
   EXPECT_FALSE(subject.corrupt_chunks.empty());
 }
 
+// Returns the time for 64 MiB, which is a second at the rate that is guaranteed under writes.
+Duration measure_scrub(bool has_writes) {
+  SimulatedDiskOptions options{.max_latency = 200us, .index_miss_percent = 0};
+  options.store.scrub_bytes_per_second = store::LogStoreOptions().scrub_bytes_per_second;
+  options.store.step_bytes = kMiB;
+  options.store.scrub_interval = 1000h;
+  SimulatedStore subject(1, options);
+  EXPECT_TRUE(subject.restart());
+  const auto write_chunk = [&, bytes = generate_bytes(0, 512 * kKiB)](uint64_t index) {
+    EXPECT_TRUE(subject.append_durably(make_write(0, 2, index * kChunkBytes, bytes)));
+  };
+  for (uint64_t index = 0; index < 128; ++index) write_chunk(index);
+  subject.simulation.run_for(5s);
+  const Duration start_time = subject.simulation.get_time();
+  subject.store->start_scrub();
+  while (subject.store->get_statistics().is_scrubbing) {
+    if (has_writes) {
+      EXPECT_TRUE(subject.append_durably(make_write(0, 2, 0, generate_bytes(0, 1))));
+    }
+    subject.simulation.run_for(100us);
+  }
+  return subject.simulation.get_time() - start_time;
+}
+
+TEST(ScrubberRateTest, ReadsAnIdleDiskWithoutPausesAndYieldsToWrites) {
+  const Duration idle_time = measure_scrub(/*has_writes=*/false);
+  EXPECT_LT(idle_time, 250ms);
+  EXPECT_GT(measure_scrub(/*has_writes=*/true), 4 * idle_time);
+}
+
 }  // namespace
 }  // namespace seamfs

@@ -81,6 +81,7 @@ void DemotionPolicy::demote_slow_targets(TimePoint now) {
     // An outage begins like a stall.
     if (!target.is_up() && !target.has_slowness()) histories_.erase(id);
   }
+  const bool is_loaded_by_repair = track_repair(now);
   for (auto [id, verdict] : detector_.find_slow_targets(delays_.summarize_targets(now), now)) {
     // A server that is cut off from its peers is marked down instead, which moves no data.
     if (failure_detector_.is_suspected(id)) continue;
@@ -96,7 +97,7 @@ void DemotionPolicy::demote_slow_targets(TimePoint now) {
     const bool is_shared = verdict.slowness.resource() != wire::Slowness::DISK;
     // Repair loads them unevenly, with traffic that no write rate shows.
     if ((is_shared || !verdict.is_sustained) && !verdict.is_stalled && !target.is_slow() &&
-        is_repair_running(map_))
+        is_loaded_by_repair)
       continue;
     for (const auto& [sibling_id, sibling] : map_.targets) {
       if (sibling_id == id || (is_shared && sibling.server() == get_server_id(id))) {
@@ -104,6 +105,18 @@ void DemotionPolicy::demote_slow_targets(TimePoint now) {
       }
     }
   }
+}
+
+// The detector's averages keep the delays of a repair for some seconds after its end.
+bool DemotionPolicy::track_repair(TimePoint now) {
+  constexpr Duration kMaxAftereffectTime = std::chrono::seconds(6);
+  if (!is_repair_running(map_)) {
+    repair_start_time_.reset();
+    return now < repair_effect_end_time_;
+  }
+  repair_start_time_ = repair_start_time_.value_or(now);
+  repair_effect_end_time_ = now + std::min(now - *repair_start_time_, kMaxAftereffectTime);
+  return true;
 }
 
 // A member of a group of four delays no commit, and its primaries drop it while it is far behind.

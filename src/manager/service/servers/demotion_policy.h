@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "manager/service/servers/failure_detector.h"
 #include "manager/service/servers/slowness_detector.h"
@@ -42,6 +43,8 @@ class DemotionPolicy {
     int repetition_count = 0;
   };
 
+  // Returns true if the measured delays may result from a repair of stripes.
+  bool track_repair(TimePoint now);
   [[nodiscard]] bool needs_replacement(TargetId id, const SlownessDetector::Verdict& verdict,
                                        TimePoint now);
   void demote_target(TargetId id, const SlownessDetector::Verdict& verdict, TimePoint now);
@@ -53,6 +56,8 @@ class DemotionPolicy {
   DelayTable delays_;
   SlownessDetector detector_;
   std::map<TargetId, History> histories_;
+  std::optional<TimePoint> repair_start_time_;
+  TimePoint repair_effect_end_time_ = TimePoint::min();
 };
 
 }  // namespace seamfs

@@ -54,15 +54,16 @@ Result<wire::RecentReceipt> CompletionScan::add_report(
 }
 
 void CompletionScan::add_fragment(StripeKey key, stripe::FragmentShape shape, TimePoint now) {
-  const auto [entry, is_new] = matches_.try_emplace(key, Match{0, report_index_});
+  const auto [entry, is_new] = matches_.try_emplace(key, Match{.report_index = report_index_});
   if (is_new) {
     arrivals_.push_back({key, shape.data_count, shape.parity_count, report_index_});
     ++unsettled_reports_.try_emplace(report_index_, UnsettledReport{now})
           .first->second.stripe_count;
   }
   Match& match = entry->second;
+  match.has_duplicate |= (match.indexes >> shape.index & 1) != 0;
   match.indexes |= 1U << shape.index;
-  if (std::cmp_less(std::popcount(match.indexes), shape.get_width())) return;
+  if (std::cmp_less(std::popcount(match.indexes), shape.get_width()) || match.has_duplicate) return;
   settle_stripe(match.report_index);
   matches_.erase(entry);
 }

@@ -11,7 +11,7 @@ namespace seamfs::fragments {
 
 // Selects the stripes that their writers have left incomplete (S11). It matches the fragments that
 // the members report, so its cost follows the write rate and not the stored data. A stripe is
-// settled when all its indexes were reported, or when a task has listed and repaired it.
+// settled when all its indexes were reported once, or when a task has listed and repaired it.
 class CompletionScan final : public StripeScan {
  public:
   CompletionScan(StripeSetId set, uint64_t scan_id) : set_(set), scan_id_(scan_id) {}
@@ -48,6 +48,7 @@ class CompletionScan final : public StripeScan {
   struct Match {
     uint32_t indexes = 0;  // One bit for each.
     uint64_t report_index = 0;
+    bool has_duplicate = false;  // It would make the next repair list all stripes of the file.
   };
   struct UnsettledReport {
     TimePoint time;

@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "server/fragments/maintenance/manifest_fetch.h"
+#include "server/fragments/maintenance/partial_sum.h"
+#include "shared/common/test_hooks.h"
 #include "shared/stripe/degraded_read.h"
 
 namespace seamfs::fragments {
@@ -32,7 +34,51 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
     }
   }
 
-  // Decodes the whole fragment, or only the next extent of a data fragment.
+  void start_decoding() {
+    std::vector<uint32_t> indexes;
+    wire::FragmentRequest request = stripe::make_fragment_request(rebuild_.address, rebuild_.epoch);
+    auto& terms = *request.mutable_sum()->mutable_terms();
+    for (size_t position = 0; position < rebuild_.source_indexes.size(); ++position) {
+      const uint32_t index = rebuild_.source_indexes[position];
+      if (index == rebuild_.shape.index) return start_read(/*is_single_extent=*/false);
+      if (indexes.size() == rebuild_.shape.data_count || std::ranges::count(indexes, index) > 0) {
+        continue;
+      }
+      indexes.push_back(index);
+      auto& term = *terms.Add();
+      term.set_holder(rebuild_.sources.at(position));
+      term.set_index(index);
+    }
+    if (indexes.size() < rebuild_.shape.data_count || !SEAMFS_RULE("repair.partial_sums")) {
+      return start_read(/*is_single_extent=*/false);
+    }
+    const auto coefficients = stripe::compute_decoding_coefficients(indexes, rebuild_.shape.index);
+    for (int index = 0; index < terms.size(); ++index) {
+      terms[index].set_coefficient(coefficients[index]);
+    }
+    request.mutable_sum()->set_byte_count(fragment_bytes_);
+    request_sum(client_, std::move(request),
+                std::bind_front(&FragmentDecoding::handle_sum, shared_from_this()));
+  }
+
+ private:
+  // A chain cannot tell which of its fragments is wrong, or bypass a holder.
+  void handle_sum(const Result<ExtentList>& sum) {
+    if (sum) {
+      const Buffer bytes = concatenate_extents(*sum);
+      const auto is_intact = [&bytes](const std::pair<ByteRange, uint32_t>& entry) {
+        const auto& [range, checksum] = entry;
+        return compute_crc32c(bytes.get_bytes().subspan(range.begin, range.size())) == checksum;
+      };
+      if (std::ranges::all_of(checksums_, is_intact) || !SEAMFS_RULE("S4.sum")) {
+        return handle_bytes({.range = {0, fragment_bytes_}, .checksums = checksums_}, bytes);
+      }
+    }
+    SEAMFS_COVER("repair.failed_sum");
+    start_read(/*is_single_extent=*/false);
+  }
+
+  // Reads the sources of the whole fragment, or only of the next extent of a data fragment.
   void start_read(bool is_single_extent) {
     stripe::DegradedRead read{.address = rebuild_.address,
                               .fragment_index = rebuild_.shape.index,
@@ -59,7 +105,6 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
         std::bind_front(&FragmentDecoding::handle_bytes, shared_from_this(), read));
   }
 
- private:
   void handle_bytes(const stripe::DegradedRead& read, const Result<Buffer>& bytes) {
     if (!bytes) {
       // The sources may be corrupt at different positions.
@@ -98,7 +143,7 @@ void rebuild_fragment(Runtime& runtime, stripe::FragmentClient& client,
                    if (!fetched) return callback(std::unexpected(fetched.error()));
                    std::make_shared<FragmentDecoding>(runtime, client, rebuild, *fetched,
                                                       std::move(callback))
-                       ->start_read(/*is_single_extent=*/false);
+                       ->start_decoding();
                  });
 }
 

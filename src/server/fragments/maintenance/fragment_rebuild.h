@@ -8,7 +8,7 @@ struct FragmentRebuild {
   stripe::StripeAddress address;
   uint64_t epoch = 0;
   stripe::FragmentShape shape;
-  std::vector<TargetId> sources;         // Not empty.
+  std::vector<TargetId> sources;         // Not empty. The first ones are preferred.
   std::vector<uint32_t> source_indexes;  // Of their fragments. If empty, the sources are asked.
 };
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "shared/common/test_hooks.h"
+
 namespace seamfs::fragments {
 namespace {
 
@@ -21,11 +23,21 @@ constexpr double kMaxSlowdown = 1.6;
 constexpr double kMinTasksPerMember = 1;
 // The latencies follow an overload only after a second or so.
 constexpr double kMaxGrowthWithWriters = 1.06;
-// Longer tasks wait in queues, unless there are so few that they are merely slow.
-constexpr Duration kMaxTaskDuration = 60ms;
+constexpr double kMaxGrowthBelowShare = 1.5;
+// Longer transfers wait in queues, unless there are so few that they are merely slow.
+constexpr Duration kMaxTransferTime = 20ms;
+constexpr Duration kMaxTransferTimeWithWriters = 12ms;
+constexpr uint32_t kMinTransferCount = 4;  // One after the other, in each task.
 constexpr double kUnqueuedTasksPerMember = 4;
 constexpr double kUnqueuedTasksWithWriters = 1.5;
-constexpr double kMaxTasksPerMember = 20;
+constexpr double kMaxTasksPerMember = 32;
+
+// Returns the bytes that the repair of `stripe` may transfer for each byte that writers store.
+double get_guaranteed_share(const ListedStripe& stripe) {
+  const uint32_t missing_count = count_missing_fragments(stripe);
+  if (missing_count <= 1 || !SEAMFS_RULE("repair.rising_share")) return 1.0 / 8;
+  return missing_count < stripe.parity_count ? 1.0 / 2 : 2;
+}
 
 }  // namespace
 
@@ -58,31 +70,63 @@ float WriterLatencyMonitor::get_slowdown(TimePoint now) const {
                             (usual_microseconds_ + kToleranceMicroseconds));
 }
 
-void MaintenancePacer::record_task(float slowdown, Duration duration, TimePoint now) {
-  if (slowdown > 0) {
-    slowdown_sum_ += slowdown;
-    ++slowdown_count_;
-  }
-  duration_sum_ += duration;
-  ++task_count_;
-  if (now < next_update_time_) return;
-  double count = tasks_per_member_ / 2;
-  if (has_reached_limit_) {
-    const std::chrono::duration<double> mean_duration = duration_sum_ / task_count_ + 1us;
-    count = std::max(tasks_per_member_ * std::clamp(kMaxTaskDuration / mean_duration, 0.75, 2.0),
-                     slowdown_count_ > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember);
-  }
-  if (slowdown_count_ > 0) {
-    const double factor = kMaxSlowdown * slowdown_count_ / slowdown_sum_;
-    count = std::min(count, tasks_per_member_ * std::min(factor, kMaxGrowthWithWriters));
-  }
-  *this = {};
-  tasks_per_member_ = std::clamp(count, kMinTasksPerMember, kMaxTasksPerMember);
-  next_update_time_ = now + kUpdateInterval;
+void ByteRateMonitor::record_counter(uint64_t byte_count, TimePoint now) {
+  if (now == sample_time_) return;
+  const std::chrono::duration<double> elapsed = now - std::exchange(sample_time_, now);
+  const auto added_bytes = static_cast<double>(byte_count - std::exchange(byte_count_, byte_count));
+  bytes_per_second_ =
+      std::lerp(added_bytes / elapsed.count(), bytes_per_second_, std::exp(-elapsed / kRecentTime));
 }
 
-size_t MaintenancePacer::get_max_task_count(size_t member_count) const {
-  return std::lround(tasks_per_member_ * static_cast<double>(member_count));
+void MaintenancePacer::record_task(const StripeState& task, const wire::MaintenanceResult& result,
+                                   Duration duration, double member_count, TimePoint now) {
+  if (interval_.task_count++ == 0) {
+    interval_.start_time = std::max(interval_.start_time, now - duration);
+  }
+  if (result.writer_slowdown() > 0) {
+    interval_.slowdown_sum += result.writer_slowdown();
+    ++interval_.slowdown_count;
+  }
+  uint32_t transfer_count = 1;
+  if (task.goal == wire::MaintenanceTask::REPAIR && result.written_bytes() > 0) {
+    const bool is_decoded = result.live_bytes() == 0 && count_missing_fragments(task.stripe) > 0;
+    if (is_decoded) transfer_count = task.stripe.data_count;
+    ++interval_.repair_count;
+    interval_.repair_bytes += static_cast<double>(result.written_bytes() * transfer_count);
+    interval_.guaranteed_rate_sum +=
+        get_guaranteed_share(task.stripe) * result.put_bytes_per_second();
+  }
+  interval_.transfer_time_sum += duration / std::max(transfer_count, kMinTransferCount);
+  if (now >= interval_.start_time + kUpdateInterval) update_task_count(member_count, now);
+}
+
+void MaintenancePacer::update_task_count(double member_count, TimePoint now) {
+  const Interval interval = std::exchange(interval_, {.start_time = now});
+  double count = tasks_per_member_ / 2;
+  if (interval.has_reached_limit) {
+    const std::chrono::duration<double> mean_time =
+        interval.transfer_time_sum / interval.task_count + 1us;
+    const Duration max_time =
+        interval.slowdown_count > 0 ? kMaxTransferTimeWithWriters : kMaxTransferTime;
+    count =
+        std::max(tasks_per_member_ * std::clamp(max_time / mean_time, 0.75, 2.0),
+                 interval.slowdown_count > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember);
+  }
+  if (interval.slowdown_count > 0) {
+    const double factor = kMaxSlowdown * interval.slowdown_count / interval.slowdown_sum;
+    count = std::min(count, tasks_per_member_ * std::min(factor, kMaxGrowthWithWriters));
+  }
+  if (interval.has_reached_limit && interval.repair_count > 0) {
+    const double guaranteed_bytes = interval.guaranteed_rate_sum / interval.repair_count *
+                                    member_count * ((now - interval.start_time) / 1.0s);
+    count = std::max(count, tasks_per_member_ * std::min(guaranteed_bytes / interval.repair_bytes,
+                                                         kMaxGrowthBelowShare));
+  }
+  tasks_per_member_ = std::clamp(count, kMinTasksPerMember, kMaxTasksPerMember);
+}
+
+size_t MaintenancePacer::get_max_task_count(double member_count) const {
+  return std::lround(std::max(tasks_per_member_ * member_count, 1.0));
 }
 
 }  // namespace seamfs::fragments

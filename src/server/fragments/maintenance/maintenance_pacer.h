@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shared/common/types.h"
+#include "server/fragments/maintenance/stripe_plan.h"
 
 namespace seamfs::fragments {
 
@@ -23,25 +23,47 @@ class WriterLatencyMonitor {
   TimePoint maintenance_end_time_;
 };
 
-// Decides how many maintenance tasks of a set run at a time. The count falls while tasks queue or
-// the writers are slowed down, but never below a guaranteed share. See
-// journal/decisions/stripe-maintainer.md.
-class MaintenancePacer {
+// The recent rate at which a counter of bytes rises.
+class ByteRateMonitor {
  public:
-  // `slowdown` is a result of WriterLatencyMonitor::get_slowdown(), from the task's worker.
-  void record_task(float slowdown, Duration duration, TimePoint now);
-  void record_reached_limit() { has_reached_limit_ = true; }
-  [[nodiscard]] size_t get_max_task_count(size_t member_count) const;
+  void record_counter(uint64_t byte_count, TimePoint now);
+  [[nodiscard]] float get_bytes_per_second() const { return static_cast<float>(bytes_per_second_); }
 
  private:
+  uint64_t byte_count_ = 0;
+  double bytes_per_second_ = 0;
+  TimePoint sample_time_;
+};
+
+// Decides how many maintenance tasks of a set run at a time. The count falls while tasks queue or
+// the writers are slowed down, but rises while repair has less than its guaranteed share of the
+// bytes that the members transfer. See journal/decisions/repair-in-partial-sums.md.
+class MaintenancePacer {
+ public:
+  // `member_count` is the number of members whose capacity this set may use.
+  void record_task(const StripeState& task, const wire::MaintenanceResult& result,
+                   Duration duration, double member_count, TimePoint now);
+  void record_reached_limit() { interval_.has_reached_limit = true; }
+  [[nodiscard]] size_t get_max_task_count(double member_count) const;
+
+ private:
+  // The sums since the last update.
+  struct Interval {
+    TimePoint start_time;
+    bool has_reached_limit = false;
+    int task_count = 0;
+    Duration transfer_time_sum{};
+    int slowdown_count = 0;
+    double slowdown_sum = 0;
+    int repair_count = 0;
+    double repair_bytes = 0;         // That the links have carried.
+    double guaranteed_rate_sum = 0;  // Of one member, in bytes per second.
+  };
+
+  void update_task_count(double member_count, TimePoint now);
+
   double tasks_per_member_ = 1;
-  // Since the last update.
-  bool has_reached_limit_ = false;
-  Duration duration_sum_{};
-  int task_count_ = 0;
-  double slowdown_sum_ = 0;
-  int slowdown_count_ = 0;
-  TimePoint next_update_time_;
+  Interval interval_;
 };
 
 }  // namespace seamfs::fragments

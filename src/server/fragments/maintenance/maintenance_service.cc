@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/fragments/maintenance/partial_sum.h"
 #include "server/fragments/maintenance/stripe_task.h"
 #include "server/fragments/service/fragment_listing.h"
 #include "shared/common/test_hooks.h"
@@ -38,6 +39,17 @@ Status MaintenanceService::start_request(const wire::FragmentRequest& request,
   return {};
 }
 
+Status MaintenanceService::start_sum(const wire::FragmentRequest& request,
+                                     Callback<ExtentList> callback) {
+  record_maintenance();
+  return fragments::start_sum(context_, client_, request, std::move(callback));
+}
+
+void MaintenanceService::record_maintenance() {
+  flush_latency_.record_maintenance(context_.runtime.get_time());
+  put_latency_.record_maintenance(context_.runtime.get_time());
+}
+
 // These reports are valid at any epoch.
 Result<wire::FragmentResponse> MaintenanceService::handle_report(
     const wire::FragmentRequest& request) {
@@ -63,10 +75,8 @@ Status MaintenanceService::run_task(const wire::FragmentRequest& request,
                   callback = std::move(callback)](Result<wire::MaintenanceResult> result) mutable {
     if (!result) return callback(std::unexpected(result.error()));
     const TimePoint now = context_.runtime.get_time();
-    if (result->written_bytes() > 0) {
-      flush_latency_.record_maintenance(now);
-      put_latency_.record_maintenance(now);
-    }
+    if (result->written_bytes() > 0) record_maintenance();
+    result->set_put_bytes_per_second(put_rate_.get_bytes_per_second());
     result->set_writer_slowdown(
         std::max(flush_latency_.get_slowdown(now), put_latency_.get_slowdown(now)));
     wire::FragmentResponse response;
@@ -119,6 +129,8 @@ void MaintenanceService::run_periodic_work() {
   crop_reporter_.send_reports();
   recent_reporter_.send_reports();
   converter_.run_periodic_work();
+  put_rate_.record_counter(context_.counters.fragment_written_bytes_total(),
+                           context_.runtime.get_time());
   put_latency_.record_counters(put_count_, put_microseconds_, context_.runtime.get_time());
   flush_latency_.record_counters(context_.counters.flushes_total(),
                                  context_.counters.flush_microseconds_total(),

@@ -20,6 +20,8 @@ class MaintenanceService {
   // within this call.
   Status start_request(const wire::FragmentRequest& request,
                        Callback<wire::FragmentResponse> callback);
+  // As start_request(), for a Sum.
+  Status start_sum(const wire::FragmentRequest& request, Callback<ExtentList> callback);
   void handle_corruption(ChunkId chunk);
   void handle_map_change();
   // `microseconds` is what a client has measured.
@@ -33,6 +35,7 @@ class MaintenanceService {
  private:
   Status run_task(const wire::FragmentRequest& request, Callback<wire::FragmentResponse> callback);
   Result<wire::FragmentResponse> handle_report(const wire::FragmentRequest& request);
+  void record_maintenance();
   void report_corruption();
   void report_foreign_sets();
 
@@ -47,6 +50,7 @@ class MaintenanceService {
   InlineConverter converter_{context_, references_};
   WriterLatencyMonitor flush_latency_;
   WriterLatencyMonitor put_latency_;
+  ByteRateMonitor put_rate_;
   uint64_t put_count_ = 0;
   uint64_t put_microseconds_ = 0;
   std::map<StripeSetId, StripeMaintainer> maintainers_;

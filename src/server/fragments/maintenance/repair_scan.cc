@@ -86,17 +86,18 @@ std::optional<ListingRange> RepairScan::select_range(const MemberTable& members,
                  .may_postpone = std::exchange(is_first_pass_, false),
                  .has_absent_member = members.absent_domain_count > 0,
                  .has_interrupted_drain = members.has_interrupted_drain,
-                 .may_miss_stripes = members.absent_domain_count >= kMinStripeWidth};
+                 .may_miss_stripes = members.absent_domain_count >= kMinStripeWidth,
+                 .may_use_digests = !may_have_domain_conflict_ || !has_shared_domain(members),
+                 .may_skip_files = !progress_.is_complete() && SEAMFS_RULE("repair.file_digests")};
   }
   if (pass_->is_listed || pass_->urgent_queue.size() >= kMaxQueuedCount ||
       (!pass_->may_postpone && pass_->queue.size() >= kMaxQueuedCount)) {
     return std::nullopt;
   }
-  return ListingRange{
-      .first = cursor_,
-      .end = pass_->has_wrapped ? pass_->first_key : kEndKey,
-      .skips_complete_buckets =
-          !pass_->has_dense_page && !(may_have_domain_conflict_ && has_shared_domain(members))};
+  return ListingRange{.first = cursor_,
+                      .end = pass_->has_wrapped ? pass_->first_key : kEndKey,
+                      .skips_complete_buckets = pass_->may_use_digests && !pass_->has_dense_page,
+                      .skips_complete_files = pass_->may_skip_files};
 }
 
 void RepairScan::add_page(StripePage page, const MemberTable& members, TimePoint now) {
@@ -183,8 +184,10 @@ void RepairScan::finish_pass_if_done(TimePoint now) {
   if (progress_.is_complete() && pass.undrainable_count == 0) progress_.clear_last_error();
   const bool is_degraded = pass.has_absent_member || progress_.lost().stripe_count() > 0;
   if (pass.incomplete_count == 0 && !is_degraded) may_have_domain_conflict_ = false;
+  // A pass that may skip files underestimates the cost of the next one.
+  full_page_count_ = std::max(pass.page_count, pass.may_skip_files ? full_page_count_ : 0);
   const Duration idle_interval =
-      std::clamp<Duration>(pass.page_count * kIdleIntervalPerPage,
+      std::clamp<Duration>(full_page_count_ * kIdleIntervalPerPage,
                            is_degraded ? kMinDegradedIdleInterval : kMinIdleInterval, 1h);
   retry_delay_ = pass.needs_repetition || needs_pass_
                      ? std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay)

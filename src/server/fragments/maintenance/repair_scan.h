@@ -39,6 +39,9 @@ class RepairScan final : public StripeScan {
     bool has_absent_member = false;
     bool has_interrupted_drain = false;
     bool may_miss_stripes = false;  // All holders of one may be absent.
+    bool may_use_digests = false;
+    // Passes without a cause also cover the current epoch, and read the row of every fragment.
+    bool may_skip_files = false;
     bool has_wrapped = false;
     bool is_listed = false;
     bool needs_repetition = false;
@@ -65,6 +68,7 @@ class RepairScan final : public StripeScan {
   // An unfinished repair may have used the failure domain of a fragment that returns later. Digests
   // do not show that.
   bool may_have_domain_conflict_ = true;
+  int full_page_count_ = 0;
   TimePoint next_pass_time_;
   Duration retry_delay_{};
   std::vector<StripeKey> unfinished_stripes_;

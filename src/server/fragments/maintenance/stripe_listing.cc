@@ -6,6 +6,7 @@
 #include <set>
 
 #include "shared/cluster/stripe_set_loss.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::fragments {
 namespace {
@@ -23,10 +24,19 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
         members_(std::move(members)),
         range_(range),
         callback_(std::move(callback)),
-        awaits_digests_(range.skips_complete_buckets && !members_.has_new_domains) {}
+        awaits_digests_(range.skips_complete_buckets && !members_.has_new_domains),
+        awaits_file_digests_(awaits_digests_ && range.skips_complete_files) {}
 
   void advance_listing() {
     if (!status_) return callback_(std::unexpected(status_.error()));
+    if (awaits_file_digests_ && !lists_.empty()) {
+      awaits_file_digests_ = false;
+      const StripeKey first_key = std::min(find_incomplete_file(), range_.end);
+      if (first_key > range_.first) SEAMFS_COVER("repair.skipped_file");
+      if (first_key == range_.end) return callback_(StripePage{.next_key = first_key});
+      range_.first = std::max(range_.first, first_key);
+      lists_.clear();
+    }
     for (const auto& [target, member] : members_.running_members) {
       const auto list = lists_.find(target);
       // Digests are comparable only if they end at the same key.
@@ -50,7 +60,8 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
     list.set_skipped_buckets(range_.skipped_buckets);
     list.set_end_inode(range_.end.first);
     list.set_end_stripe(range_.end.second);
-    list.set_returns_digests(awaits_digests_);
+    list.set_returns_digests(awaits_digests_ && !awaits_file_digests_);
+    list.set_returns_file_digests(awaits_file_digests_);
     ++unanswered_count_;
     client_.submit(target, std::move(request),
                    [this, self = shared_from_this(), target](Result<stripe::FragmentReply> reply) {
@@ -62,7 +73,7 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
 
   Status add_list(TargetId target, const wire::FragmentList& list) {
     if (get_next_key(list) <= range_.first ||
-        (awaits_digests_ && list.digests_size() != kBucketCount)) {
+        (awaits_digests_ && !awaits_file_digests_ && list.digests_size() != kBucketCount)) {
       return make_error(EPROTO, "the fragment list of target {} is invalid", target);
     }
     for (const auto& entry : list.entries()) {
@@ -71,6 +82,23 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
     range_.end = std::min(range_.end, get_next_key(list));
     lists_[target] = list;
     return {};
+  }
+
+  // Returns the first key of the first file that may have an incomplete stripe or a duplicate.
+  [[nodiscard]] StripeKey find_incomplete_file() const {
+    StripeKey key = kEndKey;
+    std::map<InodeId, uint64_t> sums;
+    for (const auto& [target, list] : lists_) {
+      const bool is_leaving = members_.running_members.at(target).is_leaving;
+      for (const wire::FragmentList::FileDigest& file : list.file_digests()) {
+        if (!file.has_digest() || is_leaving) key = std::min(key, {file.inode(), 0});
+        sums[file.inode()] += file.digest();
+      }
+    }
+    for (const auto& [inode, sum] : sums) {
+      if (sum != 0 && SEAMFS_RULE("S4.file_digest")) return std::min(key, {inode, 0});
+    }
+    return key;
   }
 
   [[nodiscard]] uint64_t find_complete_buckets() const {
@@ -113,6 +141,7 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
   ListingRange range_;  // Its end falls to the lowest next key of the replies.
   Callback<StripePage> callback_;
   bool awaits_digests_;
+  bool awaits_file_digests_;
   std::map<TargetId, wire::FragmentList> lists_;
   size_t unanswered_count_ = 0;
   Status status_;

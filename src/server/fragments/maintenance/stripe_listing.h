@@ -71,6 +71,9 @@ struct ListingRange {
   // Compares digests first, and skips each bucket whose stripes have exactly one intact copy of
   // each fragment, on members that are not leaving.
   bool skips_complete_buckets = false;
+  // Before that, skips the leading files in which all stripes of earlier epochs are complete. This
+  // reads one index row for each file.
+  bool skips_complete_files = false;
 };
 
 struct StripePage {

@@ -169,10 +169,14 @@ void StripeMaintainer::update_balancing() {
       now + (repair_.get_progress().is_complete() ? kFutileBalancingDelay : kRepairBalancingDelay);
 }
 
+double StripeMaintainer::count_paced_members() const {
+  return static_cast<double>(members_.running_members.size());
+}
+
 void StripeMaintainer::advance_scans() {
   update_scrub();
   const TimePoint now = context_.runtime.get_time();
-  const size_t max_count = pacer_.get_max_task_count(members_.running_members.size());
+  const size_t max_count = pacer_.get_max_task_count(count_paced_members());
   completion_.set_is_overloaded(now < context_.overload_end_time);
   size_t prior_count = 0;
   for (ScanState& state : scans_) {
@@ -238,8 +242,8 @@ void StripeMaintainer::start_task(ScanState& state, StripeState task) {
             reply->response->maintenance().written_bytes() > 0 ? 0 : checks_since_rewrite_ + 1;
       }
       poll_members();
-      pacer_.record_task(reply->response->maintenance().writer_slowdown(), end_time - now,
-                         end_time);
+      pacer_.record_task(task, reply->response->maintenance(), end_time - now,
+                         count_paced_members(), end_time);
       state.scan->record_result(task, reply->response->maintenance(), end_time);
     } else {
       if (state.running_count == 0) state.next_listing_time = end_time + kListingRetryDelay;

@@ -39,6 +39,7 @@ class StripeMaintainer {
   [[nodiscard]] bool has_polled_all_members() const;
   void update_scrub();
   void update_balancing();
+  [[nodiscard]] double count_paced_members() const;
   void advance_scans();
   void start_listing(ScanState& state);
   void start_task(ScanState& state, StripeState task);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "server/fragments/maintenance/parity_check.h"
 #include "server/fragments/maintenance/reference_search.h"
 #include "server/fragments/service/fragment_chunks.h"
 #include "shared/common/test_hooks.h"
@@ -24,6 +25,15 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
         callback_(std::move(callback)) {}
 
   void start() {
+    if (state_.goal == wire::MaintenanceTask::SCRUB && !stripe_.fragments.empty() &&
+        SEAMFS_RULE("scrub.signatures")) {
+      return check_parity(client_, stripe_, members_.epoch,
+                          [this, self = shared_from_this()](const Result<bool>& is_consistent) {
+                            if (!is_consistent) status_ = std::unexpected(is_consistent.error());
+                            state_.has_written = is_consistent.value_or(false);
+                            run_step();
+                          });
+    }
     if (state_.goal != wire::MaintenanceTask::COMPLETE) return run_step();
     const auto [inode, stripe] = stripe_.get_key();
     const ListingRange range{.first = {inode, stripe}, .end = {inode, stripe + 1}};
@@ -104,12 +114,21 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
                   [&](const auto& fragment) { return fragment.holder == holder; });
   }
 
+  // The first data_count sources form the chain of partial sums. In the order of their failure
+  // domains, it enters each rack once.
   [[nodiscard]] std::vector<TargetId> order_sources(std::vector<TargetId> sources) const {
     const auto first_index =
         static_cast<ptrdiff_t>(context_.runtime.generate_random() % sources.size());
     std::ranges::rotate(sources, sources.begin() + first_index);
     std::ranges::stable_partition(
         sources, [this](TargetId source) { return !context_.map.targets.at(source).is_slow(); });
+    const auto get_domain = [this](TargetId source) {
+      return members_.running_members.at(source).domain;
+    };
+    const size_t first_domain = get_domain(sources.front());
+    std::ranges::stable_sort(
+        std::span(sources).first(std::min<size_t>(sources.size(), stripe_.data_count)), {},
+        [&](TargetId source) { return get_domain(source) - first_domain; });
     return sources;
   }
 

@@ -20,6 +20,11 @@ void CorruptionTable::erase(ChunkId chunk) {
   if (chunks_.erase(chunk) > 0) changed_groups_.insert(chunk.group);
 }
 
+bool CorruptionTable::contains_file(GroupId group, InodeId inode) const {
+  const auto chunk = chunks_.lower_bound({group, inode});
+  return chunk != chunks_.end() && chunk->group == group && chunk->inode == inode;
+}
+
 void CorruptionTable::synchronize_with_store() {
   if (!std::exchange(is_loaded_, true) && SEAMFS_RULE("S4.stored_corruption")) {
     for (const StripeSetId set : context_.store.list_stripe_sets()) {

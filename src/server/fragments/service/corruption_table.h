@@ -18,6 +18,7 @@ class CorruptionTable {
   bool insert(ChunkId chunk);
   void erase(ChunkId chunk);
   [[nodiscard]] bool contains(ChunkId chunk) const { return chunks_.contains(chunk); }
+  [[nodiscard]] bool contains_file(GroupId group, InodeId inode) const;
   [[nodiscard]] size_t size() const { return chunks_.size(); }
 
   // Loads the stored entries at the first call, and appends the changes to the store's log.

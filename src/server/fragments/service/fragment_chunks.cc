@@ -1,5 +1,7 @@
 #include "server/fragments/service/fragment_chunks.h"
 
+#include "server/store/fragment_digest.h"
+
 namespace seamfs::fragments {
 
 Result<stripe::StripeAddress> decode_address(const wire::FragmentRequest& request) {
@@ -14,10 +16,9 @@ Result<stripe::StripeAddress> decode_address(const wire::FragmentRequest& reques
 
 std::optional<stripe::FragmentShape> get_fragment_shape(Version version) {
   if (version == Version{}) return std::nullopt;
-  const auto get_byte = [&](int index) {
-    return static_cast<uint8_t>(version.sequence >> 8 * index);
-  };
-  return stripe::FragmentShape{get_byte(0), get_byte(1), get_byte(2)};
+  return stripe::FragmentShape{get_shape_field(version, ShapeField::kIndex),
+                               get_shape_field(version, ShapeField::kDataCount),
+                               get_shape_field(version, ShapeField::kParityCount)};
 }
 
 Mutation make_fragment_mutation(const stripe::StripeAddress& address, uint64_t epoch,

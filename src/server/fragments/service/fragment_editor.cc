@@ -38,7 +38,7 @@ Status FragmentEditor::start_request(const wire::FragmentRequest& request,
     return start_duplicate_deletion(*address, request, std::move(callback));
   }
   if (request.has_verify()) {
-    verify_fragment(*address, std::move(callback));
+    verify_fragment(*address, request.verify().returns_signature(), std::move(callback));
   } else if (request.has_delete_fragment()) {
     corruption_.erase(get_fragment_chunk(*address));
     fragments_.delete_fragment(*address, make_acknowledgement(std::move(callback)));
@@ -134,11 +134,11 @@ void FragmentEditor::store_fragment(RebuiltFragment fragment, StoredShape stored
                     make_acknowledgement(std::move(callback), byte_count));
 }
 
-void FragmentEditor::verify_fragment(const stripe::StripeAddress& address,
+void FragmentEditor::verify_fragment(const stripe::StripeAddress& address, bool returns_signature,
                                      Callback<wire::FragmentResponse> callback) {
   const ChunkId chunk = get_fragment_chunk(address);
-  auto respond = [this, chunk,
-                  callback = std::move(callback)](const Result<ChunkData>& data) mutable {
+  auto respond = [this, chunk, returns_signature,
+                  callback = std::move(callback)](Result<ChunkData> data) mutable {
     if (!data) return callback(std::unexpected(data.error()));
     const StoredShape shape = get_fragment_shape(data->version);
     if (!shape || corruption_.contains(chunk)) {
@@ -148,6 +148,17 @@ void FragmentEditor::verify_fragment(const stripe::StripeAddress& address,
     }
     wire::FragmentResponse response;
     stripe::encode_shape(*shape, response.mutable_shape());
+    if (returns_signature) {
+      wire::TargetStatistics& counters = context_.counters;
+      counters.set_fragment_reads_total(counters.fragment_reads_total() + 1);
+      counters.set_fragment_read_bytes_total(counters.fragment_read_bytes_total() +
+                                             count_bytes(data->extents));
+      std::erase_if(data->extents, [](const Extent& extent) {
+        return extent.get_range().end > kMaxFragmentBytes;
+      });
+      const Buffer signature = stripe::compute_signature(data->extents);
+      response.set_signature(signature.data(), signature.size());
+    }
     fragments_.run_when_durable(chunk.group, std::bind_front(std::move(callback), response));
   };
   // The sender's deletion was pending before this moment, and one here can begin only after it.
@@ -157,7 +168,10 @@ void FragmentEditor::verify_fragment(const stripe::StripeAddress& address,
         make_error(EBUSY, "target {} is deleting stripe {}", context_.target, chunk.index));
   }
   if (!SEAMFS_RULE("S4.verify")) return context_.store.read(chunk, {}, std::move(respond));
-  context_.store.read_from_disk(chunk, chunk.get_range(), std::move(respond));
+  // An index miss within the read would delay the puts of the set.
+  load_shape(chunk, [this, chunk, respond = std::move(respond)](StoredShape /*shape*/) mutable {
+    context_.store.read_from_disk(chunk, chunk.get_range(), std::move(respond));
+  });
 }
 
 Status FragmentEditor::start_duplicate_deletion(const stripe::StripeAddress& address,

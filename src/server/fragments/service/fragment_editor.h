@@ -31,7 +31,7 @@ class FragmentEditor {
                        Callback<wire::FragmentResponse> callback);
   void compare_with_stored(RebuiltFragment fragment);
   void store_fragment(RebuiltFragment fragment, std::optional<stripe::FragmentShape> stored_shape);
-  void verify_fragment(const stripe::StripeAddress& address,
+  void verify_fragment(const stripe::StripeAddress& address, bool returns_signature,
                        Callback<wire::FragmentResponse> callback);
   Status start_duplicate_deletion(const stripe::StripeAddress& address,
                                   const wire::FragmentRequest& request,

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/fragments/maintenance/stripe_listing.h"
+#include "server/store/fragment_digest.h"
 #include "shared/placement/evidence.h"
 
 namespace seamfs::fragments {
@@ -12,21 +13,7 @@ namespace {
 // Of the work under one acquisition of the runtime lock.
 constexpr size_t kMaxStepRowCount = 1024;
 constexpr size_t kMaxStepFileCount = 16;
-
-// Part of the wire format: all members must compute the same values.
-uint64_t mix_bits(uint64_t value) {
-  for (int round = 0; round < 3; ++round) value = (value ^ value >> 31) * 0x9e3779b97f4a7c15 + 1;
-  return value;
-}
-
-// The digests of a stripe's fragments sum to 0 if each index occurs equally often and none is
-// corrupt.
-uint64_t compute_digest(StripeKey key, stripe::FragmentShape shape, bool is_corrupt) {
-  const uint64_t seed = mix_bits(mix_bits(key.first) + key.second);
-  const uint32_t next_index =
-      is_corrupt ? shape.get_width() : (shape.index + 1) % shape.get_width();
-  return mix_bits(seed + shape.index) - mix_bits(seed + next_index);
-}
+constexpr size_t kMaxFileDigestCount = 256;
 
 // Owned by its pending callback.
 class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
@@ -47,6 +34,26 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
         remaining_count_(std::clamp(request_.max_count(), 1U, kMaxExaminedCount)),
         callback_(std::move(callback)) {
     if (request_.returns_digests()) list_.mutable_digests()->Resize(kBucketCount, 0);
+  }
+
+  void list_file_digests() {
+    const auto self = shared_from_this();
+    const auto query_files = [self] {
+      return self->context_.store.list_files(self->group_, self->next_key_.first,
+                                             kMaxFileDigestCount);
+    };
+    if (!context_.store.query_or_load(query_files, [self] { self->list_file_digests(); })) return;
+    const std::vector<FileState> files = query_files();
+    for (const FileState& file : files) {
+      if (context_.map.is_deleted(file.inode)) continue;
+      wire::FragmentList::FileDigest& entry = *list_.add_file_digests();
+      entry.set_inode(file.inode);
+      if (file.chunk_digest == 0 || corruption_.contains_file(group_, file.inode)) continue;
+      const EpochDigest& newest = file.newest_fragments;
+      entry.set_digest(file.chunk_digest - 1 - (newest.epoch == epoch_ ? newest.hash_sum : 0));
+    }
+    next_key_ = files.size() < kMaxFileDigestCount ? kEndKey : StripeKey{files.back().inode + 1, 0};
+    finish_listing();
   }
 
   void run_step() {
@@ -106,7 +113,7 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
     const bool is_corrupt = corruption_.contains({group_, key.first, key.second});
     if (request_.returns_digests()) {
       list_.mutable_digests()->at(static_cast<int>(bucket)) +=
-          compute_digest(key, *shape, is_corrupt);
+          hash_fragment(key.second, version, is_corrupt) * (2 * key.first + 1);
       return;
     }
     wire::FragmentList::Entry& entry = *list_.add_entries();
@@ -154,8 +161,9 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
 void list_fragments(const FragmentContext& context, FragmentStore& fragments,
                     const CorruptionTable& corruption, const wire::FragmentRequest& request,
                     Callback<wire::FragmentResponse> callback) {
-  std::make_shared<FragmentListing>(context, fragments, corruption, request, std::move(callback))
-      ->run_step();
+  const auto listing = std::make_shared<FragmentListing>(context, fragments, corruption, request,
+                                                         std::move(callback));
+  request.list().returns_file_digests() ? listing->list_file_digests() : listing->run_step();
 }
 
 }  // namespace seamfs::fragments

@@ -106,6 +106,12 @@ Status FragmentService::start_peer_request(const Requester& requester,
     SEAMFS_RETURN_IF_ERROR(decode_address(request));
     return context_.start_reference_request(request, std::move(extents), std::move(respond));
   }
+  if (request.has_sum()) {
+    return maintenance_.start_sum(request, [this, requester](const Result<ExtentList>& sum) {
+      if (!sum) return connections_.fail_request(requester, sum.error());
+      connections_.respond(requester, {}, *sum);
+    });
+  }
   return maintenance_.start_request(request, std::move(respond));
 }
 

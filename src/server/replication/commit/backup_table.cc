@@ -101,7 +101,7 @@ void BackupTable::synchronize_backup(BackupState& backup) {
   backup.state = BackupState::State::kResyncing;
   backup.findings = {};  // The resync finds the differences that remain.
   backup.resync =
-      std::make_shared<Resync>(context_, state_.log.get_history(), backup.route, [this, &backup] {
+      std::make_shared<Resync>(context_, state_.log, backup.copy, backup.route, [this, &backup] {
         for (const InodeId inode : backup.resync->get_inconsistent_inodes()) {
           backup.findings.add_range(wire::Finding::OTHER_DIFFERENCE, inode, kWholeFile);
         }

@@ -63,6 +63,7 @@ void GroupLog::append_entry(LogEntry entry, Task on_durable) {
   if (!is_marker(state_.version) && !entry.mutation.keeps_data_version)
     state_.data_version = state_.version;
   context_.repairer.record_entry(entry);
+  changes_.record_mutation(entry.mutation);
   apply_mutation(entry.mutation, std::move(on_durable));
   tail_.push_back(std::move(entry));
 }

@@ -6,7 +6,7 @@
 #include "server/replication/commit/log_entry.h"
 #include "server/replication/context.h"
 #include "server/replication/finding_list.h"
-#include "server/replication/resync/listing.h"
+#include "server/replication/resync/change_table.h"
 #include "shared/common/disk_id.h"
 
 namespace seamfs::replication {
@@ -28,6 +28,7 @@ class GroupLog {
   [[nodiscard]] Version get_known_commit(const wire::Group& group,
                                          Version limit = kMaxVersion) const;
   [[nodiscard]] const wire::GroupHistory& get_history() const { return history_; }
+  [[nodiscard]] const ChangeTable& get_changes() const { return changes_; }
 
   // Requires an exact copy at entry.previous_version.
   void append_entry(LogEntry entry, Task on_durable);
@@ -75,6 +76,7 @@ class GroupLog {
   wire::GroupHistory history_;
   DiskId exact_disk_id_ = 0;  // The disk's ID when the copy was last exact.
   bool is_exact_ = false;
+  ChangeTable changes_;
   std::deque<LogEntry> tail_;
   size_t retained_count_ = 0;  // The first entries of `tail_` that are committed.
   uint64_t retained_bytes_ = 0;

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStepInterval = 20ms;
 constexpr Duration kReplyTimeout = 10s;
+constexpr size_t kMaxLocatedCount = 32768;
 
 std::string describe_copy(TargetId target, const wire::DigestPage& page, ListingKey key) {
   const bool has_chunk = std::ranges::any_of(
@@ -43,6 +44,7 @@ void GroupScrubber::move_cursor(ListingKey cursor) {
   state_.log.set_scrub_cursor(cursor);
   step_.reset();
   timer_.cancel();
+  located_stripes_ = {};
 }
 
 bool GroupScrubber::is_scrub_due() const {
@@ -204,12 +206,14 @@ void GroupScrubber::merge_next_chunk() {
 
 void GroupScrubber::check_references() {
   std::vector<std::pair<ListingKey, StripeReference>> references;
-  std::set<StripeId> stripes;
+  absl::flat_hash_set<StripeId> stripes;
+  if (located_stripes_.size() > kMaxLocatedCount) located_stripes_.clear();
   for (const auto& [key, data] : step_->references) {
     // The operator has accepted that this copy may refer to stripes that were collected later.
     if (key >= step_->end || context_.map.get_lost_end(state_.group.id(), key.inode) > 0) continue;
     for (const Extent& extent : data.extents) {
-      if (stripes.insert(extent.reference.stripe).second) {
+      const StripeId stripe = extent.reference.stripe;
+      if (!located_stripes_.contains(stripe) && stripes.insert(stripe).second) {
         references.emplace_back(key, extent.reference);
       }
     }
@@ -220,6 +224,7 @@ void GroupScrubber::check_references() {
         key.inode, reference,
         step_->scope.bind([this, key, stripe = reference.stripe,
                            callback = std::move(callback)](const Status& status) mutable {
+          if (status) located_stripes_.insert(stripe);
           if (status || status.error().code != ENOENT) return callback({});
           confirm_missing_stripe(key, stripe, std::move(callback));
         }));
@@ -290,6 +295,7 @@ void GroupScrubber::finish_step() {
   state_.log.set_scrub_state(scrub);
   informed_routes_.clear();
   if (is_scrubbing()) return schedule_step(kStepInterval);
+  located_stripes_ = {};
   SEAMFS_COVER("scrub.group_complete");
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -73,6 +75,8 @@ class GroupScrubber {
   ReplicationContext& context_ = state_.context;
   Timer timer_;
   std::unique_ptr<Step> step_;
+  // In this scrub. The records of a strided writer's stripe lie in up to 32 pages.
+  absl::flat_hash_set<StripeId> located_stripes_;
   std::map<TargetId, Route> informed_routes_;
   FindingList informed_findings_;
   std::map<TargetId, Route> known_streams_;

@@ -8,7 +8,6 @@ namespace {
 
 // A page is read under the runtime lock.
 constexpr size_t kPageFileCount = 64;
-constexpr size_t kPageChunkCount = 512;
 
 bool is_valid_key(ListingKey key) { return key.position <= get_chunk_index(kMaxFileBytes) + 1; }
 
@@ -44,7 +43,7 @@ ListingPage read_listing_page(Store& store, const ClusterMap& map, GroupId group
                               ListingKey begin) {
   ListingPage page{.begin = begin, .end = kListingEnd};
   const std::vector<FileState> files = store.list_files(group, begin.inode, kPageFileCount);
-  size_t remaining_count = kPageChunkCount;
+  size_t remaining_count = kListingPageChunkCount;
   for (const FileState& file : files) {
     if (map.is_deleted(file.inode)) continue;
     const uint64_t position = file.inode == begin.inode ? begin.position : 0;

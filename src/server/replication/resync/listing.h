@@ -16,6 +16,7 @@ struct ListingKey {
 };
 
 inline constexpr ListingKey kListingEnd{UINT64_MAX, 0};
+inline constexpr size_t kListingPageChunkCount = 512;
 
 // The default value stands for a file or chunk that does not exist.
 struct ListingValue {

@@ -47,10 +47,30 @@ IndexedChunk query_chunk(Store& store, ChunkId chunk) {
 
 }  // namespace
 
-Resync::Resync(ReplicationContext& context, const wire::GroupHistory& history, Route route,
-               Task on_finished)
+Resync::Resync(ReplicationContext& context, const GroupLog& log, const CopyState& backup,
+               Route route, Task on_finished)
     : context_(context), route_(route), on_finished_(std::move(on_finished)) {
-  *context_.channels.add_message(route_).mutable_start_resync() = history;
+  *context_.channels.add_message(route_).mutable_start_resync() = log.get_history();
+  // CopyReconciler needs the full listing first if the copy may have missed a truncate of format 3.
+  if (backup.version <= decode_version(log.get_history().format3_truncates().start_version()) ||
+      !SEAMFS_RULE("resync.changes")) {
+    return;
+  }
+  changed_regions_ = log.get_changes().list_regions_after(backup.committed_version);
+  move_to_next_change();
+}
+
+void Resync::move_to_next_change() {
+  const auto next = changed_regions_.lower_bound(cursor_);
+  if (next != changed_regions_.end()) {
+    SEAMFS_COVER("replication.resync_changed_region");
+    phase_ = Phase::kChanges;
+    cursor_ = *next;
+    return;
+  }
+  changed_regions_.clear();
+  has_unsent_changes_ = std::exchange(phase_, Phase::kListing) == Phase::kChanges;
+  cursor_ = {};
 }
 
 bool Resync::must_skip_writes() const {
@@ -100,6 +120,7 @@ Status Resync::handle_difference(const wire::ListingDifference& difference) {
   }
   cursor_ = std::min(end, kListingEnd);
   is_comparing_ = false;
+  if (phase_ == Phase::kChanges) move_to_next_change();
   if (cursor_ == kListingEnd) finish_phase();
   finish_step();
   return {};
@@ -180,13 +201,21 @@ void Resync::set_conditions(bool is_urgent, bool is_backup_full) {
   context_.resync_scheduler.schedule_steps();
 }
 
+bool Resync::can_compare_page() const {
+  const size_t max_pending_count = phase_ == Phase::kTotals ? 0 : kMaxPendingChunkCount;
+  return !is_comparing_ && cursor_ != kListingEnd && !has_unsent_changes_ &&
+         get_pending_chunk_count() <= max_pending_count && !retry_timer_.is_pending();
+}
+
 bool Resync::start_step() {
   queue_lookups();
-  const size_t max_pending_count = phase_ == Phase::kListing ? kMaxPendingChunkCount : 0;
-  if (!is_comparing_ && cursor_ != kListingEnd && get_pending_chunk_count() <= max_pending_count &&
-      !retry_timer_.is_pending()) {
+  // The listing may free space on a full backup.
+  if (is_backup_full_ || (pending_chunks_.empty() && unread_chunks_.empty() && reads_.empty())) {
+    has_unsent_changes_ = false;
+  }
+  if (can_compare_page()) {
     is_comparing_ = true;
-    phase_ == Phase::kListing ? send_page() : send_totals();
+    phase_ == Phase::kTotals ? send_totals() : send_page();
     return true;
   }
   if (!pending_chunks_.empty() && !std::exchange(is_loading_references_, true)) {

@@ -14,14 +14,15 @@ namespace seamfs::replication {
 
 // Makes a backup's copy equal to the primary's while mutations continue (R5). It compares the
 // copies page by page and sends the chunks that differ. Pages, copies and mutations share one
-// ordered stream, so a chunk that was equal once stays equal. At the end it
-// compares each file's totals, and copies a file whole if they differ. If they still do, it looks
-// up every chunk of the file, after which the byte count is not needed as evidence (D3). Must be
-// owned by a shared_ptr.
+// ordered stream, so a chunk that was equal once stays equal. It begins with the regions that have
+// changed since the backup's last commit, so that the full listing can skip the files. At the end
+// it compares each file's totals, and copies a file whole if they differ. If they still do, it
+// looks up every chunk of the file, after which the byte count is not needed as evidence (D3). Must
+// be owned by a shared_ptr.
 class Resync : public std::enable_shared_from_this<Resync> {
  public:
   // `on_finished` runs when the backup will equal the local copy after what has been sent.
-  Resync(ReplicationContext& context, const wire::GroupHistory& history, Route route,
+  Resync(ReplicationContext& context, const GroupLog& log, const CopyState& backup, Route route,
          Task on_finished);
 
   void forward_entry(const LogEntry& entry);
@@ -61,12 +62,14 @@ class Resync : public std::enable_shared_from_this<Resync> {
     RangeSet indexes;           // Of the chunks that remain to be looked up.
     bool is_by_bucket = false;  // The next listing adds the indexes.
   };
-  enum class Phase { kListing, kTotals };
+  enum class Phase { kChanges, kListing, kTotals };
 
   // Runs `task` once `queries` need no disk, unless this resync has ended by then.
   void run_when_loaded(Task queries, Task task);
   [[nodiscard]] bool must_skip_writes() const;
   void forward_chunk_entry(const LogEntry& entry);
+  [[nodiscard]] bool can_compare_page() const;
+  void move_to_next_change();
   void send_page();
   void send_totals();
   void finish_phase();
@@ -88,7 +91,10 @@ class Resync : public std::enable_shared_from_this<Resync> {
   const Route route_;
   Task on_finished_;
   Phase phase_ = Phase::kListing;
-  ListingKey cursor_;  // The copies are equal below it, except for the chunks listed here.
+  // Except in kChanges, the copies are equal below it, but for the chunks listed here.
+  ListingKey cursor_;
+  std::set<ListingKey> changed_regions_;
+  bool has_unsent_changes_ = false;  // They would make the digests of their files differ.
   bool is_comparing_ = false;
   bool is_loading_references_ = false;
   Timer retry_timer_{context_.runtime};

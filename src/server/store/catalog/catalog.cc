@@ -1,5 +1,6 @@
 #include "server/store/catalog/catalog.h"
 
+#include "server/store/fragment_digest.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::store {
@@ -14,21 +15,33 @@ FileState make_file_state(InodeId inode, const FileRow& file, const RowEraser& e
   const uint64_t stored_bytes = std::min(file.extension.stored_bytes, file.data_end);
   const bool is_unknown = stored_bytes == 0 && file.data_end > 0;
   const bool is_exact = !is_unknown && !eraser.may_have_dropped_chunks(file);
-  return {inode,
-          file.data_end,
-          file.size_floor,
-          file.modification_time_ns,
-          is_unknown ? kMaxFileBytes : stored_bytes,
-          file.extension.properties.stored_layout,
-          is_exact,
-          file.extension.properties.history.write_version,
-          file.extension.properties.history.metadata,
-          is_exact ? file.extension.properties.history.chunk_digest : 0};
+  const Version version = file.extension.properties.history.write_version;
+  return {
+      inode,
+      file.data_end,
+      file.size_floor,
+      file.modification_time_ns,
+      is_unknown ? kMaxFileBytes : stored_bytes,
+      file.extension.properties.stored_layout,
+      is_exact,
+      file.extension.has_fragments ? Version() : version,
+      file.extension.properties.history.metadata,
+      is_exact ? file.extension.properties.history.chunk_digest : 0,
+      file.extension.has_fragments ? EpochDigest{version.epoch, version.sequence} : EpochDigest()};
 }
 
 bool changes_chunks(const LogRecord& record) {
   return record.kind == RecordKind::kWrite || record.kind == RecordKind::kTruncate ||
          record.replaces_chunk();
+}
+
+void update_newest_fragments(FileRow& file, const LogRecord& record, Version version,
+                             bool is_added) {
+  Version& digest = file.extension.properties.history.write_version;
+  if (!is_fragment_group(record.group) || version.epoch < digest.epoch) return;
+  if (version.epoch > digest.epoch) digest = {version.epoch};
+  const uint64_t hash = hash_fragment(record.chunk_index, version);
+  digest.sequence += is_added ? hash : -hash;
 }
 
 bool is_empty(const FileRow& file) {
@@ -206,7 +219,13 @@ void Catalog::write_chunk(FileRow& file, const LogRecord& record, LogAddress pay
 void Catalog::replace_chunk(FileRow& file, const LogRecord& record, LogAddress payload_address) {
   if (record.chunk_index < file.get_end_index()) {
     const RowKey key = file.get_chunk_key(record.chunk_index);
-    if (const ChunkRow* chunk = chunks_.find_chunk(key)) chunks_.erase_chunk(key, *chunk);
+    if (const ChunkRow* chunk = chunks_.find_chunk(key)) {
+      update_newest_fragments(file, record, chunk->version, /*is_added=*/false);
+      chunks_.erase_chunk(key, *chunk);
+    }
+  }
+  if (!record.extents.empty()) {
+    update_newest_fragments(file, record, record.version, /*is_added=*/true);
   }
   write_chunk(file, record, payload_address);
   if (record.chunk_index + 1 == file.get_end_index()) update_data_end(file, record.chunk_index);

@@ -42,7 +42,7 @@ struct ChunkRun {
 };
 
 struct FileHistory {
-  Version write_version;
+  Version write_version;  // Fragments have no writes, so for them it holds the EpochDigest.
   std::string metadata;
   uint64_t chunk_digest = 0;  // 1 plus the sum of the chunks' hashes, or 0 if unknown.
 

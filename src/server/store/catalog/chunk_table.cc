@@ -3,6 +3,7 @@
 #include <bit>
 #include <functional>
 
+#include "server/store/fragment_digest.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::store {
@@ -37,7 +38,8 @@ bool append_extents(const ExtentMap& map, ByteRange range, size_t max_count,
 }
 
 // Part of the disk format and of the protocol between replicas.
-uint64_t hash_chunk(RowKey key, Version version) {
+uint64_t hash_chunk(RowKey key, GroupId group, Version version) {
+  if (is_fragment_group(group)) return hash_fragment(key.secondary, version);
   uint64_t hash = 1;
   for (const uint64_t field : {key.secondary, uint64_t{version.epoch}, version.sequence}) {
     hash += field;
@@ -77,8 +79,8 @@ void ChunkTable::set_chunk_version(RowKey key, ChunkRow& chunk, Version version)
     chunk.pages.default_version = {chunk.version};
   }
   if (SEAMFS_RULE("U3.version")) chunk.extents.set_missing_versions(chunk.version);
-  if (chunk.get_end() > 0) balance_.hash_sum -= hash_chunk(key, chunk.version);
-  balance_.hash_sum += hash_chunk(key, version);
+  if (chunk.get_end() > 0) balance_.hash_sum -= hash_chunk(key, chunk.group, chunk.version);
+  balance_.hash_sum += hash_chunk(key, chunk.group, version);
   chunk.version = version;
 }
 
@@ -186,7 +188,7 @@ void ChunkTable::crop_chunk(RowKey key, uint64_t size, Version version) {
   chunk.extents.erase({size, kChunkBytes}, std::bind_front(&ChunkTable::account_extent, this));
   crop_pages(key, chunk.pages, size);
   if (chunk.get_end() > 0) return;
-  balance_.hash_sum -= hash_chunk(key, version);
+  balance_.hash_sum -= hash_chunk(key, chunk.group, version);
   chunks_.erase(key);
 }
 
@@ -207,7 +209,7 @@ void ChunkTable::erase_chunk(RowKey key, const ChunkRow& chunk) {
   for (const ExtentLocation& extent : chunk.extents.get_extents()) {
     account_extent(extent, /*is_added=*/false);
   }
-  balance_.hash_sum -= hash_chunk(key, chunk.version);
+  balance_.hash_sum -= hash_chunk(key, chunk.group, chunk.version);
   ChunkPages pages = chunk.pages;
   crop_pages(key, pages, 0);
   chunks_.erase(key);

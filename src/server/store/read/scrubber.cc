@@ -56,11 +56,22 @@ void Scrubber::run_step() {
     is_scrubbing_ = false;
     return schedule_scrub(context_.options.scrub_interval);
   }
-  scan_.run_step([this](const ExtentScan::Step& step) {
+  scan_.run_step([this, start_time = context_.runtime.get_time()](const ExtentScan::Step& step) {
     scrubbed_bytes_ += step.byte_count;
     if (!is_start_requested_) state_.next_chunk = scan_.get_next_chunk();
-    schedule_step(compute_transfer_time(step.cost_bytes, context_.options.scrub_bytes_per_second));
+    schedule_step(compute_pause(step.cost_bytes, context_.runtime.get_time() - start_time));
   });
+}
+
+Duration Scrubber::compute_pause(uint64_t cost_bytes, Duration step_duration) {
+  constexpr int kLoadedPauseFactor = 7;
+  const LogStoreOptions& options = context_.options;
+  const Duration min_pause = compute_transfer_time(cost_bytes, options.scrub_bytes_per_second);
+  const uint64_t write_count = writer_.get_statistics().write_count;
+  if (std::exchange(write_count_, write_count) == write_count) return min_pause;
+  const Duration max_pause =
+      compute_transfer_time(cost_bytes, options.loaded_scrub_bytes_per_second);
+  return std::max(min_pause, std::min(kLoadedPauseFactor * step_duration, max_pause));
 }
 
 }  // namespace seamfs::store

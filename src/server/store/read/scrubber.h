@@ -4,12 +4,14 @@
 
 namespace seamfs::store {
 
-// Reads and verifies every stored extent at a limited rate, and reports the corrupt chunks. Its
+// Reads and verifies every stored extent, and reports the corrupt chunks. It yields to writes. Its
 // position, its schedule and the damaged segments survive a restart.
 class Scrubber {
  public:
-  Scrubber(StoreContext& context, SegmentTable& segments, Catalog& catalog, ExtentReader& reader)
+  Scrubber(StoreContext& context, SegmentTable& segments, Catalog& catalog, ExtentReader& reader,
+           const LogWriter& writer)
       : context_(context),
+        writer_(writer),
         segments_(segments),
         rows_(catalog.get_scrub_rows()),
         scan_(context, segments, catalog, reader),
@@ -31,8 +33,10 @@ class Scrubber {
   void schedule_scrub(Duration delay);
   void schedule_step(Duration delay);
   void run_step();
+  Duration compute_pause(uint64_t cost_bytes, Duration step_duration);
 
   StoreContext& context_;
+  const LogWriter& writer_;
   SegmentTable& segments_;
   IndexTable<ScrubRow>& rows_;
   ScrubRow state_;
@@ -41,6 +45,7 @@ class Scrubber {
   Timer timer_;
   bool is_scrubbing_ = false;
   bool is_start_requested_ = false;
+  uint64_t write_count_ = 0;  // Of the log, at the end of the last step.
   uint64_t scrubbed_bytes_ = 0;
   uint64_t started_count_ = 0;
 };

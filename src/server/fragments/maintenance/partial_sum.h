@@ -1,0 +1,21 @@
+#pragma once
+
+#include "server/fragments/fragment_context.h"
+#include "shared/stripe/fragment_client.h"
+
+// Decoding in partial sums: the holders of a stripe form a chain, and each adds a multiple of its
+// fragment to the sum that it passes on. Every link of the chain thus carries one fragment, whereas
+// the destination's would carry all. See journal/decisions/repair-in-partial-sums.md.
+
+namespace seamfs::fragments {
+
+// Sends `request`, a Sum, to the holder of its first term. The result has exactly `byte_count`
+// bytes. `callback` runs after this call has returned.
+void request_sum(stripe::FragmentClient& client, wire::FragmentRequest request,
+                 Callback<ExtentList> callback);
+
+// Executes a Sum. `callback` runs after this call has returned, unless the result is an error.
+Status start_sum(const FragmentContext& context, stripe::FragmentClient& client,
+                 const wire::FragmentRequest& request, Callback<ExtentList> callback);
+
+}  // namespace seamfs::fragments
