@@ -21,6 +21,7 @@ namespace {
 struct Arguments {
   std::string cluster_file;
   bool prints_json = false;
+  bool shows_all = false;
   bool cancels = false;
   bool waits = false;
   bool is_dry_run = false;
@@ -63,8 +64,8 @@ Result<int> print_status(AdminConnection& admin, const Arguments& arguments) {
   const AffectedFiles files = find_affected_files(arguments.cluster_file, *status);
   status->mutable_affected_files()->Assign(files.paths.begin(), files.paths.end());
   status->set_has_more_affected_files(!files.is_complete);
-  fmt::print("{}",
-             arguments.prints_json ? format_status_json(*status) : format_status_text(*status));
+  fmt::print("{}", arguments.prints_json ? format_status_json(*status)
+                                         : format_status_text(*status, arguments.shows_all));
   return assess_health(*status).needs_attention() ? 1 : 0;
 }
 
@@ -242,6 +243,7 @@ void add_admin_commands(CLI::App& app) {
       add_command("status", "CLUSTER_FILE",
                   "Show health; exit status 0 only if nothing needs attention", print_status);
   status->add_flag("--json", arguments->prints_json);
+  status->add_flag("--all", arguments->shows_all, "List each problem, server and disk");
   status->add_option("--wait", arguments->timeout_s, "First wait until nothing needs attention")
       ->type_name("SECONDS");
 

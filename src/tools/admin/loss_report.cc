@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "shared/common/escape.h"
-#include "shared/common/range_set.h"
 #include "shared/placement/evidence.h"
 #include "tools/admin/affected_files.h"
 #include "tools/admin/stripe_report.h"
+#include "tools/command/text_output.h"
 
 namespace seamfs {
 namespace {
@@ -19,16 +19,9 @@ constexpr const char* kLossEffect =
     "reads past its end still fail. Write the missing bytes again and truncate the file to its "
     "correct size, or delete it.";
 
-// Returns a text such as "0-3, 7".
 std::string format_groups(const std::vector<GroupId>& groups) {
-  RangeSet ids;
-  for (const uint64_t id : groups) ids.insert({id, id + 1});
-  std::string text;
-  for (const ByteRange range : ids.list_ranges()) {
-    text += fmt::format("{}{}", text.empty() ? "" : ", ", range.begin);
-    if (range.size() > 1) text += fmt::format("-{}", range.end - 1);
-  }
-  return text;
+  constexpr size_t kMaxRangeCount = 16;
+  return format_number_ranges({groups.begin(), groups.end()}, kMaxRangeCount);
 }
 
 const char* describe_condition(Disk::Condition condition) {

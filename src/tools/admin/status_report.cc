@@ -7,13 +7,20 @@
 #include "shared/common/escape.h"
 #include "shared/metrics/exporter.h"
 #include "tools/admin/health.h"
+#include "tools/admin/message_groups.h"
 #include "tools/command/json_output.h"
+#include "tools/command/text_output.h"
 
 namespace seamfs {
 namespace {
 
 using Json = nlohmann::ordered_json;
 using Statistics = wire::TargetStatistics;
+
+// With these, the text fits one screen.
+constexpr size_t kMaxMessageCount = 8;
+constexpr int kMaxAffectedFileCount = 5;
+constexpr int kMaxTableLineCount = 17;
 
 double to_gigabytes(uint64_t byte_count) { return static_cast<double>(byte_count) / 1e9; }
 
@@ -25,31 +32,45 @@ Json convert_statistics(const google::protobuf::Message& statistics) {
   return json;
 }
 
-std::string format_affected_files(const wire::ClusterStatus& status) {
-  constexpr int kMaxLineCount = 20;
+std::string format_affected_files(const wire::ClusterStatus& status, bool shows_all) {
+  const int max_line_count = shows_all ? status.affected_files_size() : kMaxAffectedFileCount;
   std::string text;
-  for (int index = 0; index < std::min(status.affected_files_size(), kMaxLineCount); ++index) {
+  for (int index = 0; index < std::min(status.affected_files_size(), max_line_count); ++index) {
     text += fmt::format("Affected file: {}\n", quote_bytes(status.affected_files(index)));
   }
-  if (status.affected_files_size() > kMaxLineCount || status.has_more_affected_files()) {
+  if (status.affected_files_size() > max_line_count || status.has_more_affected_files()) {
     text +=
-        "The list of affected files is incomplete; --json shows up to 1000, and `seamfs holes` "
+        "The list of affected files is incomplete; --all shows up to 1000, and `seamfs holes` "
         "checks any file.\n";
   }
   return text;
 }
 
-std::string format_summary(const wire::ClusterStatus& status, const Health& health) {
+std::string format_summary(const wire::ClusterStatus& status, const Health& health,
+                           bool shows_all = false) {
   std::string text = fmt::format(
       "{}: {} of {} groups fully replicated, {} moving; {} clients; manager-{} leads\n",
       !health.needs_attention() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
       health.group_count - health.degraded_group_count, health.group_count,
       health.moving_group_count, status.manager_statistics().sessions(), status.leader_index());
-  for (const auto& problem : health.problems)
-    text += fmt::format("Problem: {}\n", escape_message(problem));
-  for (const auto& warning : health.warnings)
-    text += fmt::format("Warning: {}\n", escape_message(warning));
-  for (const auto& note : health.notes) text += fmt::format("Note: {}\n", escape_message(note));
+  size_t line_count = 0;
+  for (const auto& [label, messages] :
+       {std::pair("Problem", &health.problems), std::pair("Warning", &health.warnings),
+        std::pair("Note", &health.notes)}) {
+    const std::vector<std::string> lines = shows_all ? *messages : group_messages(*messages);
+    const size_t shown_count =
+        shows_all
+            ? lines.size()
+            : std::min(lines.size(), kMaxMessageCount - std::min(line_count, kMaxMessageCount - 1));
+    for (size_t index = 0; index < shown_count; ++index) {
+      text += fmt::format("{}: {}\n", label, escape_message(lines[index]));
+    }
+    if (shown_count < lines.size()) {
+      text += fmt::format("{}: {} more; `seamfs status --all` lists them.\n", label,
+                          lines.size() - shown_count);
+    }
+    line_count += shown_count;
+  }
   return text;
 }
 
@@ -100,6 +121,53 @@ std::string format_status_row(const std::string& name, const std::string& addres
                      unit.statistics.scrubs_running() > 0 ? "  scrubbing" : "");
 }
 
+std::string format_server_table(const Health& health) {
+  std::string text = fmt::format("{:<11}{:<24}{:<9}{:>7}{:>10}{:>11}{:>10}\n", "SERVER", "ADDRESS",
+                                 "STATE", "GROUPS", "PRIMARY", "STORED GB", "FREE GB");
+  for (const auto& [id, server] : health.servers) {
+    text += format_status_row(fmt::format("server-{}", id), server.get_entry().address(), server);
+    if (server.disks.size() == 1) continue;
+    for (const DiskHealth& disk : server.disks) {
+      text += format_status_row(fmt::format("  disk {}", get_disk_index(disk.target.id())), "",
+                                disk, fmt::format("  {}", quote_bytes(disk.directory)));
+    }
+  }
+  return text;
+}
+
+// One row for the servers of each state.
+std::string format_state_table(const Health& health) {
+  struct Row {
+    std::set<uint64_t> servers;
+    size_t disk_count = 0;
+    size_t up_disk_count = 0;
+    uint64_t stored_bytes = 0;
+    uint64_t free_bytes = 0;
+    bool is_scrubbing = false;
+  };
+  std::map<std::string, Row> rows;
+  for (const auto& [id, server] : health.servers) {
+    Row& row = rows[server.state];
+    row.servers.insert(id);
+    row.disk_count += server.disks.size();
+    for (const DiskHealth& disk : server.disks) row.up_disk_count += disk.target.is_up() ? 1 : 0;
+    row.stored_bytes += server.statistics.stored_bytes();
+    row.free_bytes += server.statistics.free_bytes();
+    row.is_scrubbing |= server.statistics.scrubs_running() > 0;
+  }
+  constexpr std::string_view kFormat = "{:<9}{:>7}{:>11}{:>12}{:>12}  {}{}\n";
+  std::string text = fmt::format(kFormat, "STATE", "SERVERS", "DISKS UP", "STORED GB", "FREE GB",
+                                 "IDS (--all lists each)", "");
+  for (const auto& [state, row] : rows) {
+    text += fmt::format(
+        kFormat, state, row.servers.size(), fmt::format("{}/{}", row.up_disk_count, row.disk_count),
+        fmt::format("{:.1f}", to_gigabytes(row.stored_bytes)),
+        fmt::format("{:.1f}", to_gigabytes(row.free_bytes)), format_number_ranges(row.servers, 4),
+        row.is_scrubbing ? "  scrubbing" : "");
+  }
+  return text;
+}
+
 Json convert_disks(const ServerHealth& server) {
   Json disks = Json::array();
   for (const DiskHealth& disk : server.disks) {
@@ -122,24 +190,17 @@ std::string get_session_state(const wire::Session& session) {
 
 }  // namespace
 
-std::string format_status_text(const wire::ClusterStatus& status) {
+std::string format_status_text(const wire::ClusterStatus& status, bool shows_all) {
   const Health health = assess_health(status);
-  std::string text = format_summary(status, health) + format_affected_files(status);
+  std::string text =
+      format_summary(status, health, shows_all) + format_affected_files(status, shows_all);
   if (const auto& manager = status.manager_statistics(); manager.backup_copies() != 0) {
     text += fmt::format("Metadata backup: {} s old, on {} servers\n", manager.backup_age_seconds(),
                         manager.backup_copies());
   }
-  text += fmt::format("\n{:<11}{:<24}{:<9}{:>7}{:>10}{:>11}{:>10}\n", "SERVER", "ADDRESS", "STATE",
-                      "GROUPS", "PRIMARY", "STORED GB", "FREE GB");
-  for (const auto& [id, server] : health.servers) {
-    text += format_status_row(fmt::format("server-{}", id), server.get_entry().address(), server);
-    if (server.disks.size() == 1) continue;
-    for (const DiskHealth& disk : server.disks) {
-      text += format_status_row(fmt::format("  disk {}", get_disk_index(disk.target.id())), "",
-                                disk, fmt::format("  {}", quote_bytes(disk.directory)));
-    }
-  }
-  return text;
+  const std::string table = format_server_table(health);
+  const bool is_short = std::ranges::count(table, '\n') <= kMaxTableLineCount;
+  return text + "\n" + (shows_all || is_short ? table : format_state_table(health));
 }
 
 std::string format_status_json(const wire::ClusterStatus& status) {

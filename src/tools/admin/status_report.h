@@ -7,7 +7,8 @@
 
 namespace seamfs {
 
-std::string format_status_text(const wire::ClusterStatus& status);
+// Unless `shows_all`, it groups like messages and summarizes a large table.
+std::string format_status_text(const wire::ClusterStatus& status, bool shows_all);
 std::string format_status_json(const wire::ClusterStatus& status);
 // One screen of `seamfs top`: the rates between two samples taken `interval` apart.
 std::string format_rates(const wire::ClusterStatus& previous, const wire::ClusterStatus& current,

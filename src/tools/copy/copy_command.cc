@@ -9,6 +9,7 @@
 #include "tools/command/command.h"
 #include "tools/command/json_output.h"
 #include "tools/command/numbers.h"
+#include "tools/command/text_output.h"
 #include "tools/copy/commands.h"
 #include "tools/copy/follower.h"
 #include "tools/copy/stores/location.h"

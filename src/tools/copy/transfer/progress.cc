@@ -2,11 +2,11 @@
 
 #include <unistd.h>
 
-#include <array>
 #include <cstdio>
 
 #include "shared/common/escape.h"
 #include "shared/common/interruptible_sleep.h"
+#include "tools/command/text_output.h"
 
 namespace seamfs::copy {
 namespace {
@@ -15,25 +15,12 @@ constexpr const char* kEraseLine = "\r\033[K";
 
 const char* get_line_prefix() { return isatty(STDERR_FILENO) != 0 ? kEraseLine : ""; }
 
-std::string format_remaining_time(double byte_count, double bytes_per_second) {
-  if (bytes_per_second < 1) return "unknown";
-  const auto seconds = static_cast<uint64_t>(byte_count / bytes_per_second) + 1;
-  return fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
-}
-
 }  // namespace
 
 void Progress::report_failure(const std::string& subject, const Error& error) {
   ++failure_count;
   fmt::print(stderr, "{}seamfs: {}: {}\n", get_line_prefix(), subject,
              escape_message(error.message));
-}
-
-std::string format_byte_count(double byte_count) {
-  constexpr std::array kUnits{"B", "kB", "MB", "GB", "TB", "PB"};
-  size_t index = 0;
-  for (; byte_count >= 999.5 && index + 1 < kUnits.size(); ++index) byte_count /= 1000;
-  return fmt::format("{:.3g} {}", byte_count, kUnits[index]);
 }
 
 std::jthread start_progress_output(const Progress& progress) {

@@ -41,9 +41,6 @@ class PendingBytes {
   std::atomic<int64_t> byte_count_;
 };
 
-// Returns "1.25 GB", for example.
-std::string format_byte_count(double byte_count);
-
 // Returns a thread that prints the progress and the remaining time on standard error.
 std::jthread start_progress_output(const Progress& progress);
 
