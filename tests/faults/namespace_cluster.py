@@ -325,17 +325,18 @@ class NamespaceCluster:
         )
 
     def get_status(self):
-        """Adds "is_healthy", which disregards demotions, because a loaded machine causes them."""
+        """Adds "is_healthy", which disregards demotions, because a loaded machine causes them, and
+        stalled writers, because the faults kill clients."""
         result = self.run_seamfs("status", self.client_file, "--json")
         status = json.loads(result.stdout) if result.stdout.startswith("{") else {}
-        has_only_demotions = bool(
-            status.get("problems")
+        has_only_expected_messages = bool(
+            (status.get("problems") or status.get("warnings"))
             and all(DEMOTION_MESSAGE in problem for problem in status["problems"])
             and status["serving"]
             and status["fully_replicated"]
-            and not status["warnings"]
+            and all(warning.startswith("writer ") for warning in status["warnings"])
         )
-        return {**status, "is_healthy": result.returncode == 0 or has_only_demotions}
+        return {**status, "is_healthy": result.returncode == 0 or has_only_expected_messages}
 
     def is_etcd_healthy(self):
         """Returns whether three voting members each answer a linearizable read."""

@@ -8,6 +8,7 @@
 #include "client/data/data_path.h"
 #include "client/data/extent_listing.h"
 #include "client/data/routing/band_agreement.h"
+#include "client/data/write_tracker.h"
 #include "shared/common/callbacks.h"
 
 namespace seamfs {
@@ -41,7 +42,10 @@ class SessionDataClient : public DataClient {
   }
 
   [[nodiscard]] wire::DataPathReport make_report() const override {
-    return path_ ? path_->make_report() : wire::DataPathReport();
+    if (!path_) return {};
+    wire::DataPathReport report = path_->make_report();
+    writes_.fill_report(runtime_.get_time(), report);
+    return report;
   }
 
   [[nodiscard]] bool is_file_in_use(InodeId inode) const override {
@@ -67,7 +71,15 @@ class SessionDataClient : public DataClient {
     return id;
   }
 
+  void track_writes(HandleId id, const std::optional<SurveyLayout>& survey) override {
+    const auto handle = handles_.find(id);
+    if (handle != handles_.end()) {
+      writes_.add_handle(id, handle->second.get_layout().inode, survey);
+    }
+  }
+
   void close(HandleId id, Callback<void> callback) override {
+    writes_.close_handle(id, runtime_.get_time());
     sync(id, std::move(callback));
     if (const auto handle = handles_.extract(id)) path_->release_file(*handle.mapped().entry);
   }
@@ -76,8 +88,10 @@ class SessionDataClient : public DataClient {
     const Handle* handle = find_handle(id, callback);
     if (handle == nullptr) return;
     if (const Status status = handle->check_write(extents); !status || extents.empty()) {
-      callback(status);
-    } else if (FileWriter& writer = handle->get_file().get_writer(); writer.try_write(extents)) {
+      return callback(status);
+    }
+    writes_.record_write(id, extents);
+    if (FileWriter& writer = handle->get_file().get_writer(); writer.try_write(extents)) {
       callback({});
     } else {
       writer.write(std::move(extents), std::nullopt,
@@ -91,6 +105,7 @@ class SessionDataClient : public DataClient {
     if (const Status status = handle->check_write(extents); !status || extents.empty()) {
       callback(status);
     } else {
+      writes_.record_write(id, extents);
       handle->get_file().get_writer().write_exclusive(std::move(extents), std::move(callback));
     }
   }
@@ -328,6 +343,7 @@ class SessionDataClient : public DataClient {
   std::unique_ptr<DataPath> path_;  // Null after the session has ended.
   absl::flat_hash_map<HandleId, Handle> handles_;
   HandleId next_handle_id_ = 1;
+  WriteTracker writes_;
   std::list<std::unique_ptr<Operation>> operations_;
 };
 

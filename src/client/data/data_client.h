@@ -10,6 +10,7 @@
 #include "shared/common/buffer.h"
 #include "shared/common/runtime.h"
 #include "shared/common/strided_range.h"
+#include "shared/common/survey_layout.h"
 #include "shared/common/version.h"
 #include "shared/config/client_options.h"
 #include "shared/protocol/network.h"
@@ -101,6 +102,8 @@ class DataClient {
   virtual void handle_session_end() = 0;
 
   virtual HandleId open(const FileLayout& layout) = 0;
+  // Includes the handle's progress in make_report().
+  virtual void track_writes(HandleId handle, const std::optional<SurveyLayout>& survey) = 0;
   // As sync(), and ends the handle also on failure. The last handle of a file releases its leases.
   // Locks stay until they are unlocked.
   virtual void close(HandleId handle, Callback<void> callback) = 0;

@@ -13,9 +13,21 @@
 #include "client/filesystem/session_manager.h"
 #include "client/filesystem/set_id_remover.h"
 #include "shared/common/callbacks.h"
+#include "shared/common/survey_layout.h"
 #include "shared/common/test_hooks.h"
+#include "shared/protocol/extended_attributes.h"
 
 namespace seamfs {
+namespace {
+
+std::optional<SurveyLayout> find_survey_layout(const wire::Inode& file) {
+  const std::string* value = find_extended_attribute(file, kSurveyAttributeName);
+  if (value == nullptr) return std::nullopt;
+  const auto layout = parse_survey_layout(*value);
+  return layout ? std::optional(*layout) : std::nullopt;
+}
+
+}  // namespace
 
 FileLayout get_file_layout(const wire::Inode& inode) { return decode_layout(inode.layout()); }
 
@@ -124,6 +136,10 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
     handles_[next_handle_] = {layout.inode, session.get_id(),
                               session.get_data_client().open(layout), is_writable,
                               calling_process_.process_id};
+    if (is_writable) {
+      session.get_data_client().track_writes(handles_[next_handle_].data_handle,
+                                             find_survey_layout(file));
+    }
     return next_handle_++;
   };
   const auto finish_open = [this, is_writable, add_handle](

@@ -82,6 +82,9 @@ void SessionManager::stop(bool is_clean, Task on_stopped) {
   is_running_ = false;
   on_stopped_ = std::move(on_stopped);
   closing_session_ = is_clean && session_ ? session_->get_id() : 0;
+  if (closing_session_ != 0) {
+    *close_request_.mutable_writes() = session_->get_data_client().make_report().writes();
+  }
   end_session();
   calls_.fail_all(stop_error_);
   files_.fail_all(stop_error_);
@@ -150,7 +153,7 @@ void SessionManager::send_session_request() {
     request.mutable_renew_session();  // A probe: no installation has session 0.
   } else if (closing_session_ != 0) {
     request.set_session(closing_session_);
-    request.mutable_close_session();
+    *request.mutable_close_session() = close_request_;
   } else if (session_) {
     request.set_session(session_->get_id());
     *request.mutable_renew_session()->mutable_activity() =

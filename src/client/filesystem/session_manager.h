@@ -97,6 +97,7 @@ class SessionManager final : private ManagerLink::Listener {
   Callback<void> start_callback_;
   bool is_running_ = false;
   SessionId closing_session_ = 0;
+  wire::CloseSession close_request_;
   Task on_stopped_;
 
   Timer renewal_timer_;

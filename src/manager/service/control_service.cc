@@ -115,6 +115,7 @@ void ControlService::start(bool is_warm) {
   inodes_.get_projects().compute_totals();
   inode_leases_.start(sessions_.list_renewed_sessions(add_drift_margin(kInodeLeaseValidity)));
   if (is_warm) sessions_.resume_timers();
+  writers_.load_silent_writers();
 }
 
 Status ControlService::execute_request(const Request& request) {
@@ -130,6 +131,7 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kRenewSession:
       SEAMFS_RETURN_IF_ERROR(session_service_.renew_session(request));
       inode_leases_.record_renewal(request);
+      writers_.record_report(message.session(), message.renew_session().data_path().writes());
       return {};
     case ManagerRequest::kInodeReleases:
       if (sessions_.check_request(request)) inode_leases_.release_leases(request);
@@ -150,6 +152,7 @@ Status ControlService::execute_request(const Request& request) {
       execute_server_report(request);
       return {};
     case ManagerRequest::kCloseSession:
+      writers_.record_report(message.session(), message.close_session().writes());
       session_service_.close_session(message.session());
       inode_leases_.close_session(message.session());
       break;
@@ -171,6 +174,7 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kListSessions: {
       auto list = sessions_.list_sessions(message.list_sessions());
       SEAMFS_RETURN_IF_ERROR(list);
+      writers_.list_writers(message.list_sessions().inode(), *list);
       *response.mutable_session_list() = std::move(*list);
       break;
     }
@@ -207,6 +211,7 @@ void ControlService::check_timeouts() {
   isolation_.update_drained_servers();
   placement_.check_timeouts();
   failures_.check_timeouts();
+  writers_.update_states();
   session_service_.check_timeouts();
   losses_.save_changes();
   results_.collect_garbage();
@@ -255,8 +260,11 @@ void ControlService::execute_server_report(const Request& request) {
 
 Status ControlService::execute_admin_request(const ManagerRequest& message) {
   switch (message.body_case()) {
-    case ManagerRequest::kEvictSession:
-      return sessions_.evict_session(message.evict_session().session(), "an operator evicted it");
+    case ManagerRequest::kEvictSession: {
+      const SessionId session = message.evict_session().session();
+      const Status status = sessions_.evict_session(session, "an operator evicted it");
+      return writers_.erase_writers(session) ? Status() : status;
+    }
     case ManagerRequest::kSetDraining:
       return placement_.set_draining(message.set_draining());
     case ManagerRequest::kSetMaintenance:

@@ -12,6 +12,7 @@
 #include "manager/service/servers/status_reporter.h"
 #include "manager/service/servers/stripe_repair_table.h"
 #include "manager/service/sessions/session_service.h"
+#include "manager/service/sessions/writer_table.h"
 
 namespace seamfs {
 
@@ -45,6 +46,7 @@ class ControlService {
   [[nodiscard]] const ServerRegistration& get_registration() const { return registration_; }
   [[nodiscard]] const StatusReporter& get_status_reporter() const { return status_reporter_; }
   [[nodiscard]] const SessionService& get_sessions() const { return session_service_; }
+  [[nodiscard]] const WriterTable& get_writers() const { return writers_; }
   [[nodiscard]] const LossTable& get_losses() const { return losses_; }
   [[nodiscard]] const ReservationTable& get_reservations() const { return reservations_; }
   [[nodiscard]] const QuotaService& get_quotas() const { return quotas_; }
@@ -76,6 +78,7 @@ class ControlService {
                                [this](SessionId id) { return truncations_.has_pending_call(id); }};
   SessionService session_service_{state_,       sessions_, open_files_,
                                   suspensions_, servers_,  isolation_};
+  WriterTable writers_{state_, sessions_, open_files_};
   LossTable losses_{state_};
   StripeRepairTable stripe_repairs_{state_};
   ResultTable results_{state_};

@@ -78,6 +78,8 @@ wire::ManagerStatistics Leader::get_statistics() const {
       std::chrono::ceil<std::chrono::seconds>(backup_.get_age()).count());
   statistics.set_backup_copies(backup_.get_copy_count());
   statistics.set_sessions(map.sessions.size());
+  statistics.set_writers(service_.get_writers().count_open_writers());
+  statistics.set_stalled_writers(list_stalled_writers().size());
   statistics.set_reserved_bytes(service_.get_reservations().count_unwritten_bytes());
   statistics.set_degraded_stripe_sets(service_.get_stripe_repairs().list_degraded_sets().size());
   statistics.set_degraded_groups(std::ranges::count_if(
@@ -262,6 +264,7 @@ void Leader::respond_with_status(Caller caller) {
   } else if (state_.head.is_serving()) {
     service_.get_status_reporter().fill_status(status);
     service_.get_sessions().fill_status(status);
+    service_.get_writers().fill_status(status);
     service_.get_losses().fill_status(status);
     service_.get_reservations().fill_status(status);
     service_.get_quotas().fill_status(status);

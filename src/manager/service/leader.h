@@ -32,6 +32,9 @@ class Leader {
     return committer_.get_committed_head();
   }
   [[nodiscard]] wire::ManagerStatistics get_statistics() const;
+  [[nodiscard]] std::vector<wire::WriterStatus> list_stalled_writers() const {
+    return service_.get_writers().list_stalled_writers();
+  }
 
  private:
   void load_page(std::string first_key);

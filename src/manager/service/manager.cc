@@ -48,6 +48,10 @@ class Manager::Implementation : private ConnectionHandler {
     return leader_ ? leader_->get_statistics() : statistics_;
   }
 
+  [[nodiscard]] std::vector<wire::WriterStatus> list_stalled_writers() const {
+    return leader_ ? leader_->list_stalled_writers() : std::vector<wire::WriterStatus>();
+  }
+
  private:
   void handle_accept(ConnectionId connection, Role peer_role) override {
     connections_.insert(connection, peer_role);
@@ -142,6 +146,10 @@ Status Manager::start() { return implementation_->start(); }
 
 wire::ManagerStatistics Manager::get_statistics() const {
   return implementation_->get_statistics();
+}
+
+std::vector<wire::WriterStatus> Manager::list_stalled_writers() const {
+  return implementation_->list_stalled_writers();
 }
 
 }  // namespace seamfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "manager/service/options.h"
 #include "manager/service/storage/metadata_store.h"
@@ -10,8 +11,7 @@
 namespace seamfs {
 
 // One of the three managers. The elected one owns the cluster map, the sessions and the
-// namespace; see docs/internals/control-plane.md. start() and get_statistics() require the runtime
-// lock.
+// namespace; see docs/internals/control-plane.md. All methods require the runtime lock.
 class Manager {
  public:
   Manager(Runtime& runtime, Network& network, MetadataStore& store, ManagerOptions options);
@@ -20,6 +20,8 @@ class Manager {
   // Listens and joins the election. Fails if the options are invalid or the address is in use.
   Status start();
   [[nodiscard]] wire::ManagerStatistics get_statistics() const;
+  // As WriterTable::list_stalled_writers(). Empty unless this manager leads.
+  [[nodiscard]] std::vector<wire::WriterStatus> list_stalled_writers() const;
 
  private:
   class Implementation;

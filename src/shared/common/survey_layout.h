@@ -22,6 +22,9 @@ struct SurveyLayout {
   [[nodiscard]] uint64_t get_record_offset(uint64_t index) const {
     return header_bytes + index * record_bytes;
   }
+  [[nodiscard]] ByteRange get_record_range(uint64_t index) const {
+    return {get_record_offset(index), get_record_offset(index + 1)};
+  }
   // Counts the records that begin below `offset`.
   [[nodiscard]] uint64_t count_records_below(uint64_t offset) const {
     return offset > header_bytes ? (offset - header_bytes - 1) / record_bytes + 1 : 0;

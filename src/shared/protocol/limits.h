@@ -12,6 +12,7 @@ inline constexpr size_t kMaxSymlinkBytes = 4095;
 inline constexpr size_t kMaxNodeNameBytes = 255;
 inline constexpr int kMaxListedSessions = 2000;
 inline constexpr int kMaxReportedOpenFiles = 256;  // In a removal.
+inline constexpr int kMaxReportedWriters = 256;    // In a renewal.
 // The rates and latencies of a ClientActivity cover this time, and expire after it.
 inline constexpr auto kActivityWindow = std::chrono::seconds(5);
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 
 #include "manager/etcd/etcd_store.h"
 #include "manager/etcd/member_monitor.h"
@@ -15,6 +16,7 @@
 #include "shared/common/durable_file.h"
 #include "shared/common/escape.h"
 #include "shared/metrics/exporter.h"
+#include "shared/protocol/writer_state.h"
 #include "shared/rpc/event_loop.h"
 #include "shared/rpc/transport.h"
 #include "tools/daemon/disk_set.h"
@@ -85,6 +87,22 @@ Status run_server(const ServerConfig& config, Transport& transport,
   return {};
 }
 
+std::vector<Metric> list_manager_metrics(const Manager& manager) {
+  constexpr size_t kMaxStalledWriterCount = 100;
+  std::vector<Metric> metrics = list_metrics("seamfs_manager_", manager.get_statistics());
+  std::set<std::map<std::string, std::string>> label_sets;
+  for (const wire::WriterStatus& writer : manager.list_stalled_writers()) {
+    if (label_sets.size() == kMaxStalledWriterCount) break;
+    label_sets.insert({{"node", writer.node_name()},
+                       {"inode", std::to_string(writer.progress().inode())},
+                       {"state", get_state_name(writer.state())}});
+  }
+  for (const auto& labels : label_sets) {
+    metrics.push_back({"seamfs_manager_stalled_writer", 1, labels});
+  }
+  return metrics;
+}
+
 Status run_manager(const ManagerConfig& config, Transport& transport,
                    const TerminationSignals& signals) {
   const auto store = create_etcd_store(transport, config.etcd);
@@ -116,8 +134,7 @@ Status run_manager(const ManagerConfig& config, Transport& transport,
 
   const auto exporter = MetricsExporter::start(config.metrics_address, [&] {
     std::vector<Metric> metrics;
-    transport.run_exclusive(
-        [&] { metrics = list_metrics("seamfs_manager_", manager.get_statistics()); });
+    transport.run_exclusive([&] { metrics = list_manager_metrics(manager); });
     const MemberMonitor::Report report = monitor.get_report();
     metrics.push_back({"seamfs_manager_etcd_database_bytes", report.database_bytes});
     metrics.push_back({"seamfs_manager_etcd_used_bytes", report.used_bytes});

@@ -16,6 +16,7 @@ constexpr Duration kMinSavedSilence = 2s;
 constexpr Duration kMaxCheckInterval = 1s;
 constexpr size_t kMaxForwardedAddressCount = 16;
 constexpr size_t kMaxAddressBytes = 300;
+constexpr int kMaxSavedWriterCount = 16;
 
 }  // namespace
 
@@ -217,7 +218,14 @@ void SessionService::save_silence(SessionState& session) {
       silence < kMinSavedSilence ? 0 : std::chrono::floor<std::chrono::seconds>(silence) / 1ms;
   if (silence_ms == session.record.silence_ms()) return;
   session.record.set_silence_ms(silence_ms);
-  if (silence_ms != 0) open_files_.copy_to_record(session);
+  session.record.clear_writes();
+  if (silence_ms != 0) {
+    open_files_.copy_to_record(session);
+    for (const wire::WriteProgress& progress : session.writes) {
+      if (session.record.writes_size() == kMaxSavedWriterCount) break;
+      *session.record.add_writes() = progress;
+    }
+  }
   table_.save_record(session);
 }
 

@@ -16,6 +16,7 @@ constexpr size_t kMaxSessionCount = 20'000;
 constexpr uint64_t kSessionHistoryLength = 1'000'000;
 // A new leader gives a client at least this long to find it.
 constexpr Duration kMinReconnectTimeout = 2s;
+constexpr Duration kDeadClientSilence = 3s;
 
 wire::SessionList::Entry& add_list_entry(const metadata::SessionRecord& record,
                                          wire::SessionList& list) {
@@ -41,6 +42,7 @@ void SessionTable::load_session(const metadata::SessionRecord& record) {
   const SessionId id = record.session().id();
   SessionState& session = sessions_[id];
   session.record = record;
+  session.writes.assign(record.writes().begin(), record.writes().end());
   // Format 1 has the timeout only in the record.
   session.record.mutable_session()->set_timeout_ms(record.timeout_ms());
   if (record.open_nonce() != 0) session_by_nonce_[record.open_nonce()] = id;
@@ -172,7 +174,7 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
                       kMaxListedSessions);
   }
   wire::SessionList list;
-  if (request.sessions().empty()) {
+  if (request.sessions().empty() && request.inode() == 0) {
     for (const auto& [id, session] : sessions_) {
       wire::ClientActivity& activity = *add_list_entry(session.record, list).mutable_activity();
       if (state_.context.runtime.get_time() - session.activity_time < kActivityWindow) {
@@ -185,7 +187,7 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
   Status status;  // The loop continues after a cache miss, so that one read fetches all records.
   for (const SessionId id : request.sessions()) {
     if (const auto session = sessions_.find(id); session != sessions_.end()) {
-      add_list_entry(session->second.record, list);
+      add_list_entry(session->second.record, list).set_is_dead(is_dead(session->second));
       continue;
     }
     const auto record =
@@ -193,7 +195,8 @@ Result<wire::SessionList> SessionTable::list_sessions(const wire::ListSessions& 
     if (!record) {
       status = std::unexpected(record.error());
     } else if (*record) {
-      add_list_entry(**record, list);
+      add_list_entry(**record, list)
+          .set_is_dead((*record)->silence_ms() * 1ms >= kDeadClientSilence);
     }
   }
   SEAMFS_RETURN_IF_ERROR(status);
@@ -212,6 +215,14 @@ bool SessionTable::is_active(SessionId id) const {
   const auto session = sessions_.find(id);
   return session != sessions_.end() &&
          session->second.record.session().state() == wire::Session::ACTIVE;
+}
+
+bool SessionTable::is_dead(const SessionState& session) const {
+  // After a restart of the cluster, a client may need longer to find the new leader.
+  const bool has_found_leader = session.connection_sequence != 0;
+  const bool was_silent_before = !has_found_leader && !session.writes.empty();
+  return get_silence(session) >=
+         (has_found_leader || was_silent_before ? kDeadClientSilence : session.get_timeout());
 }
 
 Duration SessionTable::get_silence(const SessionState& session) const {

@@ -18,6 +18,8 @@ struct SessionState {
   SessionFence fence;
   SessionIsolation isolation;
   std::vector<std::string> forwarded_addresses;  // Of its last DataPathReport.
+  std::vector<wire::WriteProgress> writes;       // Likewise, or of its record.
+  uint64_t write_report_count = 0;
 
   [[nodiscard]] SessionId get_id() const { return record.session().id(); }
   [[nodiscard]] Duration get_timeout() const {
@@ -62,6 +64,8 @@ class SessionTable {
   // Omits the sessions to which no leader has granted a renewal in the last `duration`.
   [[nodiscard]] std::set<SessionId> list_renewed_sessions(Duration duration) const;
   [[nodiscard]] bool is_active(SessionId id) const;
+  // True if the client has missed several renewals. Only for reports: it may return.
+  [[nodiscard]] bool is_dead(const SessionState& session) const;
   [[nodiscard]] Duration get_silence(const SessionState& session) const;
   [[nodiscard]] Duration get_hard_timeout(const SessionState& session) const;
 
