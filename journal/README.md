@@ -92,6 +92,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Holes and the end of the file](decisions/tail-lease.md)
 - [The disk as the unit of storage](decisions/targets.md)
 - [Verified index scans](decisions/verified-scans.md)
+- [How a stalled writer is found](decisions/watching-writers.md)
 - [Eager or batched write-back](decisions/write-back.md)
 - [Write-once files](decisions/write-once.md)
 - [Learning write patterns](decisions/write-patterns.md)

@@ -11,7 +11,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/seamfs-config.cmake
         DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/seamfs)
 
 install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/docs)
-install(FILES ../README.md ../CHANGELOG.md ../LICENSE alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE alerts.yml dashboard.json
+        DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES seamfs-copy@.service DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)

@@ -55,6 +55,9 @@ groups:
       - alert: SeamfsSessionsExpired
         expr: increase(seamfs_manager_expired_sessions_total[10m]) > 0
         annotations: {summary: "A client lost its session. Run seamfs holes on its files."}
+      - alert: SeamfsWriterStalled
+        expr: max by (node, state, inode) (seamfs_manager_stalled_writer) > 0
+        annotations: {summary: "Writer {{ $labels.node }} is {{ $labels.state }}. Run seamfs survey watch."}
       - alert: SeamfsCopyLags
         expr: seamfs_copy_lag_seconds > 300
         annotations: {summary: "The second copy of {{ $labels.instance }} is over 5 minutes behind. Check its log and the link."}

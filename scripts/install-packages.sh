@@ -8,7 +8,7 @@ declare -A package_sets=(
     libfuse3-dev libisal-dev libjemalloc-dev libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev
     libtomlplusplus-dev libxxhash-dev mold ninja-build nlohmann-json3-dev pkg-config
     prometheus-cpp-dev protobuf-compiler zlib1g-dev"
-  [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl
+  [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl prometheus
     python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist python3-segyio rsync"
   [lint]="clang-19 clang-format-19 git libclang-rt-19-dev mypy"
   [package]="dpkg-dev file git python3-pip python3-setuptools python3-venv python3-wheel"

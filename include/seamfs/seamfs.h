@@ -214,6 +214,18 @@ int seamfs_unseal(seamfs_client* client, const char* path);
 int seamfs_get_protection(seamfs_client* client, const char* path);
 int seamfs_get_file_protection(seamfs_file* file);
 
+/* Record i begins at header_size + i * record_size, and belongs to writer i % writer_count. */
+typedef struct seamfs_survey_layout {
+  uint64_t record_size;
+  uint64_t header_size;
+  uint64_t writer_count;
+  uint64_t record_count; /* 0 if it is not planned. */
+  uint64_t reserved[4];
+} seamfs_survey_layout;
+/* Returns what `seamfs survey create` has stored, -ENODATA without it, or -EINVAL if it is invalid.
+ */
+int seamfs_get_survey_layout(seamfs_file* file, seamfs_survey_layout* layout);
+
 /* Reserves space for the first `size` bytes of the file, which is created if necessary. Unlike
  * seamfs_fallocate it leaves the file size, and its reservation survives a truncate. */
 int seamfs_reserve(seamfs_client* client, const char* path, uint64_t size);

@@ -142,6 +142,7 @@ _SIGNATURES: dict[str, tuple[type | None, tuple[type, ...]]] = {
     "unseal": (c_int, (c_void_p, c_char_p)),
     "get_protection": (c_int, (c_void_p, c_char_p)),
     "get_file_protection": (c_int, (c_void_p,)),
+    "get_survey_layout": (c_int, (c_void_p, c_void_p)),
     "reserve": (c_int, (c_void_p, c_char_p, c_uint64)),
     "unreserve": (c_int, (c_void_p, c_char_p)),
     "get_reservation": (c_int64, (c_void_p, c_char_p)),

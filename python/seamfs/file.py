@@ -44,6 +44,15 @@ class Record(NamedTuple):
     data: npt.NDArray[np.uint8]
 
 
+class SurveyLayout(NamedTuple):
+    """What `seamfs survey create` has stored. `record_count` is None if it is not planned."""
+
+    record_size: int
+    header_size: int
+    writer_count: int
+    record_count: int | None
+
+
 def convert_to_milliseconds(seconds: float) -> int:
     return math.ceil(min(max(seconds * 1000, 0), 2**32 - 1))
 
@@ -222,9 +231,9 @@ class File(io.RawIOBase):
 
     def follow(
         self,
-        record_size: int,
+        record_size: int | None = None,
         *,
-        header_size: int = 0,
+        header_size: int | None = None,
         start: int = 0,
         stop: int | None = None,
         step: int = 1,
@@ -232,9 +241,19 @@ class File(io.RawIOBase):
     ) -> Iterator[Record]:
         """Yields the records range(start, stop, step) in order, each once it is completely saved.
 
-        Without `stop`, it ends at the end of a sealed file. Raises TimeoutError if the next record
-        does not arrive within `timeout`, or if a sealed file lacks it.
+        `record_size`, `header_size` and `stop` default to the file's survey layout, unless
+        `record_size` differs from it. Without `stop`, it ends at the end of a sealed file. Raises
+        TimeoutError if the next record does not arrive within `timeout`, or if a sealed file lacks
+        it.
         """
+        layout = self.get_survey_layout() if None in (record_size, header_size, stop) else None
+        if layout is not None and record_size in (None, layout.record_size):
+            record_size = layout.record_size
+            header_size = layout.header_size if header_size is None else header_size
+            stop = layout.record_count if stop is None else stop
+        if record_size is None:
+            raise ValueError("record_size is required: the file has no survey layout")
+        header_size = header_size or 0
         if record_size <= 0 or step <= 0 or start < 0:
             raise ValueError(f"invalid {record_size=}, {start=} or {step=}")
         max_batch_size = min(max(_FOLLOW_BATCH_BYTES // record_size, 1), _MAX_FOLLOW_BATCH_RECORDS)
@@ -272,6 +291,17 @@ class File(io.RawIOBase):
                 is_sealed = Protection.SEALED in self.get_protection()
                 if not is_sealed and time.monotonic() >= deadline:
                     raise
+
+    def get_survey_layout(self) -> SurveyLayout | None:
+        """Returns None if the file has none."""
+        fields = (ctypes.c_uint64 * 8)()
+        try:
+            self._handle.call(self._library.seamfs_get_survey_layout, fields)
+        except OSError as error:
+            if error.errno == errno.ENODATA:
+                return None
+            raise
+        return SurveyLayout(fields[0], fields[1], fields[2], fields[3] or None)
 
     def get_protection(self) -> Protection:
         return Protection(self._handle.call(self._library.seamfs_get_file_protection))

@@ -46,8 +46,14 @@ def test_holes_names_records_and_writer(cluster, survey):
     assert report["record_count"] == 60
     assert report["missing_records"] == [{"first": first, "count": 1} for first in range(43, 60, 3)]
     assert report["partial_records"] == [{"index": 40, "missing_bytes": RECORD_SIZE - 240}]
+    assert report["writers_behind"][0].pop("state") in ("closed", "stopped")
     assert report["writers_behind"] == [
-        {"writer": 1, "incomplete_record_count": 7, "first_incomplete_record": 40}
+        {
+            "writer": 1,
+            "node": "node-1",
+            "incomplete_record_count": 7,
+            "first_incomplete_record": 40,
+        }
     ]
     text = run_holes(cluster, survey).stdout
     assert "writer 1 is behind" in text

@@ -178,6 +178,7 @@ def test_alert_rules_use_exported_metrics(cluster):
     exported = set(re.findall(r"^(seamfs_\w+)[ {]", metrics, re.MULTILINE))
     used = set(re.findall(r"seamfs_\w+", (REPOSITORY / "packaging" / "alerts.yml").read_text()))
     used.remove("seamfs_copy_lag_seconds")  # test_copy.py reads it from a follower.
+    used.remove("seamfs_manager_stalled_writer")  # test_survey_watch.py provokes it.
     assert used and used <= exported
 
 

@@ -1,7 +1,7 @@
 add_executable(seamfs_cli main.cc)
 set_target_properties(seamfs_cli PROPERTIES OUTPUT_NAME seamfs)
 target_link_libraries(seamfs_cli PRIVATE seamfs_admin seamfs_bench seamfs_copy seamfs_fuse
-                      seamfs_inspect seamfs_protection)
+                      seamfs_inspect seamfs_protection seamfs_survey)
 if(SEAMFS_BUILD_SERVER)
   target_link_libraries(seamfs_cli PRIVATE seamfs_daemon seamfs_deployment)
   target_compile_definitions(seamfs_cli PRIVATE SEAMFS_BUILD_SERVER)

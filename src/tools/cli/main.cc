@@ -14,6 +14,7 @@
 #include "tools/deployment/commands.h"
 #include "tools/inspect/commands.h"
 #include "tools/protection/commands.h"
+#include "tools/survey/commands.h"
 
 int main(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::default_factory::create<seamfs::EscapingLogSink>("seamfs"));
@@ -35,6 +36,7 @@ int main(int argument_count, char** arguments) {
   seamfs::add_daemon_commands(app);
 #endif
   seamfs::add_mount_command(app);
+  seamfs::add_survey_commands(app);
   seamfs::add_holes_command(app);
   seamfs::add_extents_command(app);
   seamfs::add_layout_command(app);

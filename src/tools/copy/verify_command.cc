@@ -4,6 +4,7 @@
 #include "shared/common/escape.h"
 #include "tools/command/command.h"
 #include "tools/command/json_output.h"
+#include "tools/command/survey_options.h"
 #include "tools/copy/commands.h"
 #include "tools/copy/stores/location.h"
 #include "tools/copy/stores/manifest_directory.h"
@@ -22,8 +23,7 @@ constexpr int kMismatchExitStatus = 2;
 struct VerifyArguments {
   std::string location;
   CopyOptions options;
-  uint64_t record_bytes = 47'008;
-  uint64_t header_bytes = 0;
+  SurveyOptions survey;
   size_t max_list_length = 20;
   bool is_json = false;
 };
@@ -139,23 +139,31 @@ class TreeVerifier {
                     result->differences.empty() ? "matches" : "DIFFERS", attributes.size,
                     hole_bytes, attributes.is_sealed && is_complete ? ", sealed" : "",
                     is_complete ? "" : ", source was still changing");
+    const SurveyLayout layout = get_survey_layout(attributes);
     for (const ByteRange range : result->differences.list_ranges()) {
       if (!arguments_.is_json && details["differences"].size() == arguments_.max_list_length) {
         text += "\n  (more are not listed; raise --limit)";
         break;
       }
-      details["differences"].push_back(describe_range(range, text));
+      details["differences"].push_back(describe_range(layout, range, text));
     }
     report(file, std::move(details), result->differences.empty(), text);
     return {};
   }
 
+  // An invalid attribute is ignored, because it does not make the copy differ.
+  [[nodiscard]] SurveyLayout get_survey_layout(const Attributes& attributes) const {
+    const auto stored = attributes.extended_attributes.find(std::string(kSurveyAttributeName));
+    const auto layout = arguments_.survey.get_layout(
+        stored != attributes.extended_attributes.end() ? &stored->second : nullptr);
+    return layout ? *layout : arguments_.survey.get_layout(nullptr).value();
+  }
+
   // Also appends a line to `text`.
-  Json describe_range(ByteRange range, std::string& text) const {
-    const uint64_t header_bytes = arguments_.header_bytes;
-    const uint64_t first = subtract_saturating(range.begin, header_bytes) / arguments_.record_bytes;
-    const uint64_t end =
-        divide_rounding_up(subtract_saturating(range.end, header_bytes), arguments_.record_bytes);
+  static Json describe_range(const SurveyLayout& layout, ByteRange range, std::string& text) {
+    const uint64_t header_bytes = layout.header_bytes;
+    const uint64_t first = subtract_saturating(range.begin, header_bytes) / layout.record_bytes;
+    const uint64_t end = layout.count_records_below(range.end);
     text += fmt::format("\n  offset={} length={}:", range.begin, range.size());
     if (range.begin < header_bytes) text += " header";
     if (first < end) text += fmt::format(" records {}-{}", first, end - 1);
@@ -199,11 +207,8 @@ void add_verify_command(CLI::App& app) {
       .add_option("LOCATION", arguments->location,
                   "CLUSTER_FILE:PATH, a local path or s3://BUCKET/KEY")
       ->required();
+  arguments->survey.add_record_options(command);
   command.option_defaults()->always_capture_default();
-  command.add_option("--record-size", arguments->record_bytes, "Bytes in a record")
-      ->check(CLI::Range(uint64_t{1}, kMaxFileBytes).description(""));
-  command.add_option("--header-size", arguments->header_bytes, "Bytes before the first record")
-      ->check(CLI::Range(uint64_t{0}, kMaxFileBytes).description(""));
   command.add_option("--limit", arguments->max_list_length, "Differences to list for each file");
   command.add_option("--jobs", arguments->options.job_count, "Concurrent reads of 16 MiB")
       ->check(CLI::Range(1, 256).description(""));

@@ -1,1 +1,1 @@
-seamfs_add_library(seamfs_inspect seamfs_api seamfs_command)
+seamfs_add_library(seamfs_inspect seamfs_admin seamfs_api seamfs_command)

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "client/api/open_path.h"
+#include "shared/protocol/conversions.h"
 
 namespace seamfs {
 
@@ -21,8 +22,12 @@ Result<InspectedFile> InspectedFile::open(const InspectionArguments& arguments) 
   SEAMFS_RETURN_IF_ERROR(handle);
   const auto attributes = (*client)->call(&Client::get_file_attributes, *handle);
   SEAMFS_RETURN_IF_ERROR(attributes);
-  return InspectedFile{std::move(*client), *handle, attributes->size, attributes->has_accepted_loss,
-                       get_file_layout(attributes->inode)};
+  return InspectedFile{std::move(*client),
+                       *handle,
+                       attributes->size,
+                       attributes->has_accepted_loss,
+                       get_file_layout(attributes->inode),
+                       attributes->inode};
 }
 
 Status InspectedFile::visit_extents(ByteRange range,
@@ -36,6 +41,17 @@ Status InspectedFile::visit_extents(ByteRange range,
     range.begin = listing->listed_end;
   }
   return {};
+}
+
+Result<uint64_t> InspectedFile::count_saved_bytes(ByteRange range, bool is_coherent) const {
+  uint64_t byte_count = 0;
+  while (!range.empty()) {
+    const auto listing = client->call(&Client::list_written_ranges, handle, range, is_coherent);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    for (const auto& entry : listing->entries) byte_count += decode_range(entry.range()).size();
+    range.begin = listing->listed_end;
+  }
+  return byte_count;
 }
 
 }  // namespace seamfs

@@ -28,11 +28,15 @@ struct InspectedFile {
   Status visit_extents(ByteRange range, const std::function<Status(const ExtentPage&)>& visit,
                        bool ignores_writers = false) const;
 
+  // Counts the saved bytes of `range`. With `is_coherent`, writers first flush theirs.
+  [[nodiscard]] Result<uint64_t> count_saved_bytes(ByteRange range, bool is_coherent = false) const;
+
   std::unique_ptr<BlockingClient> client;
   HandleId handle = 0;
   uint64_t size = 0;  // When it was opened.
   bool has_accepted_loss = false;
   FileLayout layout;
+  wire::Inode inode;
 };
 
 }  // namespace seamfs

@@ -3,6 +3,8 @@
 #include "client/api/path_resolver.h"
 #include "client/api/protection.h"
 #include "shared/common/escape.h"
+#include "shared/protocol/extended_attributes.h"
+#include "tools/command/survey_options.h"
 
 namespace seamfs {
 namespace {
@@ -12,31 +14,28 @@ struct Arguments {
   std::vector<std::string> paths;
   bool checks_records = false;
   bool is_write_once = false;
-  uint64_t record_bytes = 47'008;
-  uint64_t header_bytes = 0;
-  uint64_t record_count = 0;
+  SurveyOptions survey;
 };
 
 Status seal_file(BlockingClient& client, const std::string& path, const Arguments& arguments) {
   if (!arguments.checks_records) return set_sealed(client, path, true);
-  uint64_t record_count = arguments.record_count;
+  const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
+  SEAMFS_RETURN_IF_ERROR(file);
+  const auto layout =
+      arguments.survey.get_layout(find_extended_attribute(*file->inode, kSurveyAttributeName));
+  SEAMFS_RETURN_IF_ERROR(layout);
+  uint64_t record_count = layout->record_count;
   if (record_count == 0) {
-    const auto file = resolve_existing_path(client, path, FinalSymlink::kFollow);
-    SEAMFS_RETURN_IF_ERROR(file);
     const auto attributes = client.call(&Client::get_attributes, file->inode->id());
     SEAMFS_RETURN_IF_ERROR(attributes);
-    const uint64_t last_offset = std::max(attributes->size, arguments.header_bytes + 1) - 1;
-    record_count = (last_offset - arguments.header_bytes) / arguments.record_bytes + 1;
+    record_count = std::max<uint64_t>(1, layout->count_records_below(attributes->size));
   }
-  if (record_count > (kMaxFileBytes - arguments.header_bytes) / arguments.record_bytes) {
-    return make_error(EINVAL, "--records {} exceeds the file size limit", record_count);
-  }
-  const uint64_t end = arguments.header_bytes + record_count * arguments.record_bytes;
+  const uint64_t end = layout->get_record_offset(record_count);
   Status status = seal_if_complete(client, path, {0, end},
-                                   arguments.record_count == 0 ? std::optional(end) : std::nullopt);
+                                   layout->record_count == 0 ? std::optional(end) : std::nullopt);
   if (status || status.error().code != ENODATA) return status;
   return make_error(ENODATA, "{} (checked with --header-size {} --record-size {} --records {})",
-                    status.error().message, arguments.header_bytes, arguments.record_bytes,
+                    status.error().message, layout->header_bytes, layout->record_bytes,
                     record_count);
 }
 
@@ -98,15 +97,8 @@ void add_protection_commands(CLI::App& app) {
       [arguments](auto& client, const auto& path) { return seal_file(client, path, *arguments); });
   CLI::Option* check = seal->add_flag("--check", arguments->checks_records,
                                       "Fail if a record or the header is missing");
-  seal->option_defaults()->always_capture_default();
-  seal->add_option("--record-size", arguments->record_bytes, "Bytes in a record")
-      ->check(CLI::Range(uint64_t{1}, kMaxFileBytes).description(""))
-      ->needs(check);
-  seal->add_option("--header-size", arguments->header_bytes, "Bytes before the first record")
-      ->check(CLI::Range(uint64_t{0}, kMaxFileBytes).description(""))
-      ->needs(check);
-  seal->add_option("--records", arguments->record_count, "Expected records; 0: up to the file size")
-      ->needs(check);
+  arguments->survey.add_record_options(*seal, check);
+  arguments->survey.add_record_count_option(*seal)->needs(check);
   add_command("unseal", "ADMIN_FILE", "Lift a seal",
               [](auto& client, const auto& path) { return set_sealed(client, path, false); });
   add_command("protection", "CLUSTER_FILE", "Show whether a file is protected or sealed",

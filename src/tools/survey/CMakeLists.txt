@@ -1,0 +1,1 @@
+seamfs_add_library(seamfs_survey seamfs_inspect)

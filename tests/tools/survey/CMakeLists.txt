@@ -1,0 +1,1 @@
+seamfs_add_test(survey_test seamfs_survey)
