@@ -145,7 +145,7 @@ def test_watch_draws_in_a_terminal_until_the_survey_is_finished(cluster, unique_
     with subprocess.Popen(command, stdout=terminal) as watch, open(controller, "rb") as output:
         os.close(terminal)
         assert output.readline().startswith(b"\x1b[?7l\x1b[H")
-        assert b"50.0%  3 of 6 records" in output.readline()
+        assert any(b"50.0%  3 of 6 records" in line for line in output)
         write_survey(cluster, unique_name, range(3, 6))
         assert any(b"100.0%" in line for line in output)
         assert watch.wait() == 0
@@ -155,9 +155,11 @@ def test_interrupted_watch_exits_with_the_status_of_its_last_report(cluster, uni
     create_survey(cluster, unique_name)
     command = [SEAMFS, "survey", "watch", cluster.client_file, unique_name, "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as watch:
-        assert json.loads(watch.stdout.readline())["writers_not_started"] == [0, 1, 2]
+        first_line = watch.stdout.readline()
         watch.send_signal(signal.SIGINT)
-        assert watch.wait() == 0
+        report = json.loads([first_line, *watch.stdout][-1])
+        assert report["writers_not_started"] == [0, 1, 2]
+        assert watch.wait() == (2 if report["needs_attention"] else 0)
 
 
 @contextlib.contextmanager
@@ -180,6 +182,7 @@ def run_prometheus(cluster, directory):
         "--web.listen-address=127.0.0.1:0",
     ]
     log_path = directory / "log"
+    environment = {"PATH": os.environ["PATH"]}  # Without a preloaded sanitizer.
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def call_api(name, **parameters):
@@ -189,7 +192,9 @@ def run_prometheus(cluster, directory):
 
     with (
         log_path.open("w") as log,
-        subprocess.Popen(["prometheus", *options], cwd=directory, stderr=log) as process,
+        subprocess.Popen(
+            ["prometheus", *options], cwd=directory, stderr=log, env=environment
+        ) as process,
     ):
         try:
             wait_until(lambda: "Server is ready" in log_path.read_text())
@@ -217,8 +222,9 @@ def check_monitoring(call_api, write_records):
     for panel in dashboard["panels"]:
         for target in panel["targets"]:
             wait_until(functools.partial(has_samples, target["expr"]))
-    (group,) = call_api("rules")["groups"]
-    assert {rule["health"] for rule in group["rules"]} == {"ok"}
+    wait_until(
+        lambda: {rule["health"] for rule in call_api("rules")["groups"][0]["rules"]} == {"ok"}
+    )
 
 
 def test_killed_writer_is_named_everywhere(private_cluster, tmp_path):

@@ -25,7 +25,7 @@ std::string format_number_ranges(const std::set<uint64_t>& numbers, size_t max_r
   for (size_t count = 0; count < max_range_count && next != numbers.end(); ++count) {
     const uint64_t first = *next;
     uint64_t last = first;
-    while (++next != numbers.end() && *next == last + 1) ++last;
+    for (++next; next != numbers.end() && *next == last + 1; ++next) ++last;
     text += fmt::format("{}{}", text.empty() ? "" : ", ", first);
     if (last > first) text += fmt::format("-{}", last);
   }

@@ -121,8 +121,14 @@ bool WatchReport::is_finished() const {
          (layout.record_count > 0 && sample.size >= end && sample.saved_bytes == sample.size);
 }
 
-void add_file_problems(WatchReport& report) {
+void assess_file(WatchReport& report) {
   const IndexSample& sample = report.sample;
+  // The manager's answer precedes the sample, and no longer matters.
+  if (report.is_finished() && report.layout.record_count > 0 &&
+      count_remaining_bytes(report) == 0 && sample.saved_bytes == sample.size) {
+    report.problems.clear();
+    report.slots = {.finished_count = report.layout.writer_count};
+  }
   if (sample.has_accepted_loss) report.problems.emplace_back(kAcceptedLossNotice);
   if (!report.is_idle() && !sample.is_sealed) return;
   const uint64_t missing_bytes = std::max(sample.size - sample.saved_bytes,

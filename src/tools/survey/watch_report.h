@@ -24,8 +24,8 @@ struct WatchReport {
   }
 };
 
-// Adds the problems that the sample shows.
-void add_file_problems(WatchReport& report);
+// Adds the problems that the sample shows. A file with all its records has no stalled writers.
+void assess_file(WatchReport& report);
 
 // Lists as many stalled writers as fit in `max_line_count` lines.
 std::string format_watch_text(const WatchReport& report, size_t max_line_count, bool has_colors);

@@ -85,7 +85,7 @@ class Watcher {
     report_.mean_bytes_per_second = compute_rate(kMeanRateWindow);
     report_.slots =
         assess_slots(report_.layout, writers_, report_.sample, report_.bytes_per_second > 0);
-    add_file_problems(report_);
+    assess_file(report_);
     return report_;
   }
 
