@@ -18,7 +18,7 @@ using Json = nlohmann::ordered_json;
 using Statistics = wire::TargetStatistics;
 
 // With these, the text fits one screen.
-constexpr size_t kMaxMessageCount = 8;
+constexpr size_t kMaxMessageCount = 12;
 constexpr int kMaxAffectedFileCount = 5;
 constexpr int kMaxTableLineCount = 17;
 
@@ -53,6 +53,8 @@ std::string format_summary(const wire::ClusterStatus& status, const Health& heal
       !health.needs_attention() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
       health.group_count - health.degraded_group_count, health.group_count,
       health.moving_group_count, status.manager_statistics().sessions(), status.leader_index());
+  shows_all |=
+      health.problems.size() + health.warnings.size() + health.notes.size() <= kMaxMessageCount;
   size_t line_count = 0;
   for (const auto& [label, messages] :
        {std::pair("Problem", &health.problems), std::pair("Warning", &health.warnings),

@@ -57,7 +57,7 @@ TEST(StatusReportTest, ManyKindsOfProblemsHideNoSeverity) {
   for (size_t length = 1; length < 30; ++length) status.add_problems(std::string(length, 'x'));
   status.add_warnings("the first warning");
   const std::string text = format_status_text(status, /*shows_all=*/false);
-  EXPECT_THAT(text, HasSubstr("Problem: 21 more;"));
+  EXPECT_THAT(text, HasSubstr("Problem: 17 more;"));
   EXPECT_THAT(text, HasSubstr("Warning: the first warning"));
 }
 
