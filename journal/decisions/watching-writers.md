@@ -30,6 +30,9 @@ fastest, and status said nothing for over 8 s. The report now has the planned en
 average above 100, in a development build, on tmpfs. Five writers were killed, and `survey watch --json` named them after 2.9 to 3.8 s. It named
 a program killed on a mount after 3.7 s. It named no other writer in 54 s, which included 20 s of uneven starts, and used 0.5 s of CPU.
 
+100 writers paced to 50 MB/s on six servers, three times each without and with a watch, on the same cores: all runs saved 49.4 to 49.6 MB/s. The servers used 4.7 to 5.5 s
+and 4.8 to 5.2 s of CPU in 5 s, and the manager got 142 to 146 requests a second in both cases. The unpaced rate and the cost of the reports in the renewals were not measured.
+
 ## Status
 
 Messages are grouped by their text without numbers and quoted names, in the command. Kinds in the protocol would be exact, but every
