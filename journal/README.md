@@ -41,6 +41,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Rebuilding a damaged index](decisions/index-rebuild.md)
 - [Fragments on the index members](decisions/index-weights.md)
 - [Inode leases](decisions/inode-leases.md)
+- [Leases for irregular acquisition](decisions/irregular-acquisition.md)
 - [The kernel's cached size and pages](decisions/kernel-caches.md)
 - [What a mount cannot change in the kernel](decisions/kernel-limits.md)
 - [The primary's lease table](decisions/lease-table.md)
