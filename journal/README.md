@@ -125,6 +125,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
 - [Where the time of the 2 TB survey goes](measurements/where-the-time-goes.md)
 - [The tail of `write`](measurements/write-latency.md)
+- [The cost of write-once and a quota](measurements/write-once-and-quota-cost.md)
 
 ## Bugs: certificates
 

@@ -24,3 +24,4 @@ A project is separate from its limits, and nested projects are linked, so that o
 
 In the simulator, `WriterIsRefusedWithinASecondAndLosesNoAcceptedByte` bounds the excess of a steady writer by one second of its writes, and
 `ManagerMessagesDoNotDependOnTheRecords` compares 20 with 200 fsyncs. While any file under a quota is open, each primary answers two commands a second for every 500 files.
+The survey's rate is in [the measurement](../measurements/write-once-and-quota-cost.md).

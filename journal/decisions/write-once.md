@@ -30,3 +30,4 @@ servers that verify each stripe before its commit, which would read every byte o
 ## Results
 
 `WriteOnceFaultTest` crashes primaries and holders during repeats and overwrites, and passed 400 seeds.
+The survey's rate is in [the measurement](../measurements/write-once-and-quota-cost.md).
