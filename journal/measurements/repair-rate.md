@@ -51,4 +51,4 @@ Since that left room, the tolerated slowdown was then raised from 1.3 to 1.6, an
 
 `RepairUsesWhatTheSurveyLeavesOfTheLinks` took 155 s, because the simulator's cache of 4 KiB made each listing decode its blocks again. With 16 MiB it takes 58 s, and passes.
 With all packing options at their production values it takes 15 s, but the idle repair uses 0.26 of the links where 0.55 is expected. In that run a healthy server was demoted for its
-link during the repair. That is the likely cause, and is not traced.
+link during the repair. [Repair in partial sums](../decisions/repair-in-partial-sums.md) has the cause of such a demotion.

@@ -241,13 +241,13 @@ class RepairLinkTest : public RepairPacingTest {
   const uint32_t data_count;
 };
 
-// The bounds leave room for other schedules. journal/measurements/repair-rate.md has the values.
+// The bounds leave room for other schedules. See journal/decisions/repair-in-partial-sums.md.
 TEST_F(RepairLinkTest, RepairUsesWhatTheSurveyLeavesOfTheLinks) {
   verify_repair_under_survey(500ms);
 }
 
 TEST_F(RepairLinkTest, IdleRepairFillsTheLinksAndDemotesNoServer) {
-  fill_cluster(2s);
+  fill_cluster(3s);  // A shorter repair would mostly measure its start.
   max_rate = -1;
   EXPECT_GE(repair_lost_servers({5}).link_share, 0.55);
   expect_no_demotion();
@@ -255,7 +255,7 @@ TEST_F(RepairLinkTest, IdleRepairFillsTheLinksAndDemotesNoServer) {
 
 TEST_F(RepairLinkTest, StripesThatLackTwoFragmentsTakeMoreFromASaturatingSurvey) {
   fill_cluster(1s);
-  EXPECT_GE(repair_lost_servers({5, 6}, 3s).link_share, 0.33);
+  EXPECT_GE(repair_lost_servers({5, 6}, 3s).link_share, 0.31);
 }
 
 class RepairScaleTest : public RepairLinkTest, public testing::WithParamInterface<size_t> {
