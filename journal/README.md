@@ -56,11 +56,13 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The narrow index](decisions/narrow-index.md)
 - [No mixed versions](decisions/no-mixed-versions.md)
 - [A file outlives its name on every node](decisions/open-unlinked-files.md)
+- [Stripe sets overlap](decisions/overlapping-sets.md)
 - [A packed index](decisions/packed-index.md)
 - [The default parity count](decisions/parity-count.md)
 - [The library at exit and at fork](decisions/process-exit-and-fork.md)
 - [Protections, the trash and sealed pages](decisions/protections-and-trash.md)
 - [Closing a Python client beside `io` wrappers](decisions/python-wrappers.md)
+- [A rack holds two fragments of a stripe](decisions/rack-slots.md)
 - [The read path: cold reads, the readers' CPU time and small calls](decisions/read-path.md)
 - [Refused bytes stay in the cache](decisions/refused-bytes.md)
 - [Repair in partial sums, with a guaranteed share](decisions/repair-in-partial-sums.md)

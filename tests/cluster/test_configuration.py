@@ -65,6 +65,14 @@ def test_init_keeps_certificates_when_a_server_is_added(tmp_path):
     assert renewed == {"seamfs.pem", "etcd.pem"}
 
 
+def test_init_accepts_three_parities_in_four_racks_of_two_hosts(tmp_path):
+    spec = make_spec(8)
+    for index in range(4):
+        spec = spec.replace(f'"rack-{index + 4}"', f'"rack-{index}"')
+    run_init(tmp_path, "parity_count = 3\n" + spec)
+    assert tomllib.loads((tmp_path / "manager-0" / "node.toml").read_text())["parity_count"] == 3
+
+
 def test_init_passes_parity_count_to_managers(tmp_path):
     run_init(tmp_path, "parity_count = 3\n" + make_spec(5))
     assert tomllib.loads((tmp_path / "manager-0" / "node.toml").read_text())["parity_count"] == 3

@@ -27,6 +27,7 @@ seamfs_add_rule_test(R7.accepted scenario_test
                      DiskLossTest.DiskThatReturnsAfterAcceptedLossRestoresItsWrites)
 seamfs_add_rule_test(R8.salvage scenario_test
                      DiskLossTest.OlderBytesAndShorterSizeAreServedOnlyAfterSalvage)
+seamfs_add_rule_test(S2.hosts scenario_test StripePlacementTest.FragmentsInOneRackAreOnDistinctHosts)
 seamfs_add_rule_test(S4.watermark_disk scenario_test
                      StripeMaintenanceTest.ReturnedDiskDoesNotGetTheWatermarkOfItsReplacement)
 seamfs_add_rule_test(D2.abandoned scenario_test

@@ -95,9 +95,9 @@ TEST_F(FailureDomainTest, GroupWhoseServersAreRelabelledAsOneRackMovesOutOfIt) {
   ASSERT_OK(verify_range(file_b, {kFirstRange.begin, kSecondRange.end}));
 }
 
-bool are_fragments_in_distinct_racks() {
+bool has_at_most_two_fragments_per_rack() {
   SimulatedCluster cluster(
-      {.server_count = 8, .client_count = 1, .failure_domains = {"a", "b", "c", "d"}});
+      {.server_count = 12, .client_count = 1, .failure_domains = {"a", "b", "c", "d"}});
   EXPECT_TRUE(cluster.connect_clients());
   ScriptedFile file(cluster, 0, "survey");
   for (uint64_t index = 0; index < 16; ++index) {
@@ -106,17 +106,17 @@ bool are_fragments_in_distinct_racks() {
   const StoredStripes stripes = read_stored_stripes(cluster);
   EXPECT_FALSE(stripes.empty());
   return std::ranges::all_of(stripes, [&cluster](const auto& entry) {
-    std::set<std::string> racks;
+    std::multiset<std::string> racks;
     for (const StoredFragment& fragment : entry.second)
       racks.insert(cluster.get_failure_domain(fragment.holder));
-    return racks.size() == entry.second.size();
+    return std::ranges::all_of(racks, [&](const auto& rack) { return racks.count(rack) <= 2; });
   });
 }
 
-TEST(FailureDomainStripeTest, FragmentsAreInDistinctRacksOnlyWithTheRule) {
-  EXPECT_TRUE(are_fragments_in_distinct_racks());
+TEST(FailureDomainStripeTest, RackHasAtMostTwoFragmentsOnlyWithTheRule) {
+  EXPECT_TRUE(has_at_most_two_fragments_per_rack());
   const DisabledRule rule("S2.domains");
-  EXPECT_FALSE(are_fragments_in_distinct_racks());
+  EXPECT_FALSE(has_at_most_two_fragments_per_rack());
 }
 
 TEST(FailureDomainLabelTest, TwoSpellingsOfALabelAreOneRack) {

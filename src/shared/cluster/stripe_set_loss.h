@@ -6,7 +6,7 @@
 
 namespace seamfs {
 
-// A stripe survives the loss of this many failure domains from its acknowledgement on (S2).
+// A stripe survives the loss of this many fragments from its acknowledgement on (S2).
 inline constexpr uint32_t kAcknowledgedParityCount = 2;
 
 // Returns the number of durable fragments at which a stripe may be acknowledged. It exceeds
@@ -22,11 +22,11 @@ bool may_have_lost_stripes(const ClusterMap& map, const wire::StripeSet& set);
 // True if `target` has another disk than at the last repair of `member`'s set.
 bool is_disk_replaced(const wire::StripeSet::Member& member, const wire::Target& target);
 
-// True if more failure domains have a disk that was replaced or rolled back since the last repair
-// of `set`, or is down and out, than some of its stripes have parity fragments.
+// True if the disks that were replaced or rolled back since the last repair of `set`, or are down
+// and out, may have more fragments of some stripe than it has parity fragments.
 bool has_more_losses_than_parity(const ClusterMap& map, const wire::StripeSet& set);
 
-// The same, but domains with a member that is down count too. A stripe may then have no fragment on
+// The same, but all members that are down count too. A stripe may then have no fragment on
 // any running member, so that no listing shows it.
 bool may_hide_stripes(const ClusterMap& map, const wire::StripeSet& set);
 

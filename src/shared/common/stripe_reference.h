@@ -8,7 +8,7 @@ using StripeSetId = uint32_t;  // Counts from 0.
 // The writer's session in the upper 32 bits, and its count of stripes in the lower. Never reused.
 using StripeId = uint64_t;
 
-inline constexpr uint32_t kMaxStripeSetCount = 1U << 20;
+inline constexpr uint32_t kMaxStripeSetCount = 1U << 24;
 inline constexpr uint32_t kMaxDataCount = 16;
 inline constexpr uint32_t kMaxParityCount = 4;
 // A fragment is stored as one chunk: its bytes from position 0, and its stripe's manifest here.

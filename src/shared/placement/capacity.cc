@@ -4,13 +4,23 @@
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <set>
 #include <vector>
+
+#include "shared/cluster/fragment_slots.h"
 
 namespace seamfs {
 namespace {
 
 using Limit = TargetSpace::Limit;
-using HostBytes = std::vector<std::pair<uint64_t, std::string_view>>;  // Descending.
+
+struct DomainBytes {
+  uint64_t total_bytes = 0;
+  std::string_view name;
+  uint64_t largest_host_bytes = 0;
+  auto operator<=>(const DomainBytes&) const = default;
+};
+using Domains = std::vector<DomainBytes>;  // Descending.
 
 // Writers avoid a member that has short stalls until it is this much emptier than the median disk.
 constexpr double kFillSlack = 0.04;
@@ -45,51 +55,75 @@ uint32_t compute_weight(const TargetSpace& space, const wire::StripeSet& set,
   return std::clamp<uint64_t>(space.get_bytes_above(Limit::kFragments) / kMiB, 1, UINT32_MAX);
 }
 
-HostBytes sum_by_host(const ClusterMap& map, const SpaceTable& table,
+Domains sum_by_domain(const ClusterMap& map, const SpaceTable& table,
                       const std::function<uint64_t(const TargetSpace&)>& get_bytes) {
-  std::map<std::string_view, uint64_t> sums;
+  std::map<std::pair<std::string_view, std::string_view>, uint64_t> host_sums;
   for (const auto& [id, space] : table) {
     const wire::Target& target = map.targets.at(id);
-    if (!target.is_out() && !target.is_draining()) sums[target.host()] += get_bytes(space);
+    if (target.is_out() || target.is_draining()) continue;
+    host_sums[{target.host(), get_host_name(target)}] += get_bytes(space);
   }
-  HostBytes hosts;
-  for (const auto& [host, byte_count] : sums) hosts.emplace_back(byte_count, host);
-  std::ranges::sort(hosts, std::greater());
-  return hosts;
+  Domains domains;
+  for (const auto& [host, byte_count] : host_sums) {
+    if (domains.empty() || domains.back().name != host.first) {
+      domains.push_back({.name = host.first});
+    }
+    domains.back().total_bytes += byte_count;
+    domains.back().largest_host_bytes = std::max(domains.back().largest_host_bytes, byte_count);
+  }
+  std::ranges::sort(domains, std::greater());
+  return domains;
 }
 
-uint64_t sum_bytes(const HostBytes& hosts) {
-  return std::transform_reduce(hosts.begin(), hosts.end(), uint64_t{0}, std::plus(),
-                               [](const auto& host) { return host.first; });
+// Returns the bytes of each slot, descending. The two slots of a domain share no host.
+std::vector<uint64_t> list_slot_bytes(const Domains& domains, bool has_two_slots_per_domain) {
+  std::vector<uint64_t> slots;
+  for (const DomainBytes& domain : domains) {
+    const uint64_t second_bytes =
+        has_two_slots_per_domain
+            ? std::min(domain.total_bytes / 2, domain.total_bytes - domain.largest_host_bytes)
+            : 0;
+    slots.push_back(domain.total_bytes - second_bytes);
+    if (second_bytes > 0) slots.push_back(second_bytes);
+  }
+  std::ranges::sort(slots, std::greater());
+  return slots;
 }
 
-// Returns the length of the longest stripe that `hosts` can store. A host holds at most one of the
-// `width` fragments at each position, so the largest hosts may not fill.
-uint64_t compute_fragment_bytes(const HostBytes& hosts, size_t width) {
-  if (hosts.size() < width) return 0;
-  uint64_t remaining_bytes = sum_bytes(hosts);
+// Returns the length of the longest stripe that `slots` can store. A slot holds at most one of the
+// `width` fragments at each position, so the largest slots may not fill.
+uint64_t compute_fragment_bytes(const std::vector<uint64_t>& slots, size_t width) {
+  if (slots.size() < width) return 0;
+  uint64_t remaining_bytes = std::reduce(slots.begin(), slots.end());
   uint64_t fragment_bytes = UINT64_MAX;
-  for (size_t index = 0; index < width; remaining_bytes -= hosts[index++].first) {
+  for (size_t index = 0; index < width; remaining_bytes -= slots[index++]) {
     fragment_bytes = std::min(fragment_bytes, remaining_bytes / (width - index));
   }
   return fragment_bytes;
 }
 
-// Groups go on writing two replicas while only two hosts remain.
-uint64_t compute_replicated_bytes(const ClusterMap& map, const HostBytes& hosts) {
+// Groups go on writing two replicas while only two failure domains remain.
+uint64_t compute_replicated_bytes(const ClusterMap& map, const Domains& domains) {
   int group_size = kReplicaCount;
   for (const auto& [id, group] : map.groups)
     group_size = std::max(group_size, group.targets_size());
-  return compute_fragment_bytes(hosts, std::clamp<size_t>(hosts.size(), 2, group_size));
+  return compute_fragment_bytes(list_slot_bytes(domains, /*has_two_slots_per_domain=*/false),
+                                std::clamp<size_t>(domains.size(), 2, group_size));
 }
 
-// Returns the file bytes that fit into `hosts` with the best coding that the map allows.
-uint64_t compute_file_bytes(const ClusterMap& map, const HostBytes& hosts) {
-  uint64_t file_bytes = compute_replicated_bytes(map, hosts);
+// Returns the file bytes that fit into `domains` with the best coding that the map allows.
+uint64_t compute_file_bytes(const ClusterMap& map, const Domains& domains) {
+  std::set<std::tuple<uint32_t, uint32_t, bool>> codings;
   for (const auto& [id, set] : map.stripe_sets) {
-    for (uint32_t count = 2; count <= set.max_data_count() && !set.is_retired(); ++count) {
+    if (set.is_retired()) continue;
+    codings.emplace(set.max_data_count(), set.parity_count(), set.max_fragments_per_domain() > 1);
+  }
+  uint64_t file_bytes = compute_replicated_bytes(map, domains);
+  for (const auto& [max_data_count, parity_count, has_two_slots_per_domain] : codings) {
+    const std::vector<uint64_t> slots = list_slot_bytes(domains, has_two_slots_per_domain);
+    for (uint32_t count = 2; count <= max_data_count; ++count) {
       file_bytes =
-          std::max(file_bytes, count * compute_fragment_bytes(hosts, count + set.parity_count()));
+          std::max(file_bytes, count * compute_fragment_bytes(slots, count + parity_count));
     }
   }
   return file_bytes;
@@ -147,8 +181,8 @@ FileCapacity compute_file_capacity(const ClusterMap& map, const SpaceTable& spac
   const auto get_free_bytes = [](const TargetSpace& target) {
     return target.get_bytes_above(Limit::kWeight);
   };
-  return {compute_file_bytes(map, sum_by_host(map, space, &TargetSpace::capacity_bytes)),
-          compute_file_bytes(map, sum_by_host(map, space, get_free_bytes))};
+  return {compute_file_bytes(map, sum_by_domain(map, space, &TargetSpace::capacity_bytes)),
+          compute_file_bytes(map, sum_by_domain(map, space, get_free_bytes))};
 }
 
 bool has_all_reports(const ClusterMap& map, const SpaceTable& space) {
@@ -175,21 +209,21 @@ std::map<TargetId, uint64_t> distribute_file_bytes(const ClusterMap& map, const 
 
 std::optional<RebuildShortfall> find_rebuild_shortfall(const ClusterMap& map,
                                                        const SpaceTable& space) {
-  HostBytes hosts = sum_by_host(map, space, [](const TargetSpace& target) {
+  Domains domains = sum_by_domain(map, space, [](const TargetSpace& target) {
     return target.stored_bytes + target.get_bytes_above(Limit::kMoves);
   });
-  if (hosts.size() <= kReplicaCount) return std::nullopt;
-  const std::string_view largest_host = hosts.front().second;
-  hosts.erase(hosts.begin());
-  const uint64_t remaining_bytes = compute_file_bytes(map, hosts);
-  const HostBytes stored_bytes_by_host = sum_by_host(map, space, &TargetSpace::stored_bytes);
-  const uint64_t stored_bytes = compute_file_bytes(map, stored_bytes_by_host);
+  if (domains.size() <= kReplicaCount) return std::nullopt;
+  const std::string_view largest_domain = domains.front().name;
+  domains.erase(domains.begin());
+  const uint64_t remaining_bytes = compute_file_bytes(map, domains);
+  const Domains stored_bytes_by_domain = sum_by_domain(map, space, &TargetSpace::stored_bytes);
+  const uint64_t stored_bytes = compute_file_bytes(map, stored_bytes_by_domain);
   if (stored_bytes <= remaining_bytes) return std::nullopt;
   const uint64_t file_bytes = stored_bytes - remaining_bytes;
-  const uint64_t replicated_bytes = compute_replicated_bytes(map, stored_bytes_by_host);
+  const uint64_t replicated_bytes = compute_replicated_bytes(map, stored_bytes_by_domain);
   const uint64_t excess_replicated_bytes =
-      replicated_bytes - std::min(replicated_bytes, compute_replicated_bytes(map, hosts));
-  return RebuildShortfall{std::string(largest_host), file_bytes,
+      replicated_bytes - std::min(replicated_bytes, compute_replicated_bytes(map, domains));
+  return RebuildShortfall{std::string(largest_domain), file_bytes,
                           std::min(file_bytes, excess_replicated_bytes)};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "shared/cluster/cluster_map.h"
@@ -12,11 +13,13 @@ struct StripeOptions {
   uint32_t parity_count = 0;  // 0: chosen from the number of failure domains.
   uint32_t max_data_count = 12;
   // Stripes leave this many failure domains unused, so that a lost one is rebuilt by decoding only
-  // its fragments. Without a spare, every stripe is rewritten.
-  uint32_t spare_domain_count = 1;
+  // its fragments. Without a spare, every stripe is rewritten. Absent: one rack, or two hosts of
+  // ten or more, or else one.
+  std::optional<uint32_t> spare_domain_count;
   uint32_t min_stripe_bytes = 128 * kKiB;
   uint32_t min_fragment_bytes = 40 * kKiB;
-  uint32_t min_set_size = 20;  // A set is divided at twice this many targets.
+  uint32_t min_set_size = 20;       // The sets are replaced at twice this many members.
+  uint32_t max_overlap_count = 16;  // See wire::StripeSet.
   uint32_t max_file_group_count = 8;
   uint32_t index_group_count = 0;  // Of a new file. 0: chosen from the number of targets.
   uint64_t span_bytes = 2 * kGiB;  // Rounded down to a power of two. See FileLayout.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "shared/cluster/fragment_slots.h"
 #include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
@@ -27,6 +28,8 @@ constexpr Duration kLatencyTolerance = std::chrono::milliseconds(4);
 constexpr int kDecayMedianCount = 50;
 constexpr Duration kMinDecayTime = std::chrono::seconds(2);
 constexpr Duration kMaxDecayTime = std::chrono::seconds(10);
+// A stripe weighs this many random sets at a time, so its cost does not grow with the cluster.
+constexpr size_t kWeighedSetCount = 4;
 
 double divide_durations(Duration dividend, Duration divisor) {
   return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count());
@@ -68,17 +71,27 @@ std::optional<Placement> MemberSelector::select_last_resort(bool is_reserved,
 }
 
 std::optional<Placement> MemberSelector::select_set(const Criteria& criteria) {
-  std::vector<std::pair<double, StripeSetId>> sets;
+  std::vector<const wire::StripeSet*> sets;
   for (const auto& [id, set] : map_.stripe_sets) {
-    // If the missing disks return together, they hide more fragments than parity replaces (P9).
-    if (set.is_retired() || has_more_losses_than_parity(map_, set)) continue;
-    double weight = 0;
-    for (const auto& member : set.members()) weight += get_weight(member, criteria);
-    if (weight > 0) sets.emplace_back(draw_sort_key(weight), id);
+    if (!set.is_retired()) sets.push_back(&set);
   }
-  std::ranges::sort(sets);
-  for (const auto& [key, id] : sets) {
-    if (auto placement = select_members(map_.stripe_sets.at(id), criteria)) return placement;
+  while (!sets.empty()) {
+    const bool is_sampled = sets.size() > kWeighedSetCount;
+    std::vector<std::pair<double, StripeSetId>> keys;
+    for (size_t count = 0; count < kWeighedSetCount && !sets.empty(); ++count) {
+      if (is_sampled) std::swap(sets[runtime_.generate_random() % sets.size()], sets.back());
+      const wire::StripeSet& set = *sets.back();
+      sets.pop_back();
+      // If the missing disks return together, they hide more fragments than parity replaces (P9).
+      if (has_more_losses_than_parity(map_, set)) continue;
+      double weight = 0;
+      for (const auto& member : set.members()) weight += get_weight(member, criteria);
+      if (weight > 0) keys.emplace_back(draw_sort_key(weight), set.id());
+    }
+    std::ranges::sort(keys);
+    for (const auto& [key, id] : keys) {
+      if (auto placement = select_members(map_.stripe_sets.at(id), criteria)) return placement;
+    }
   }
   return std::nullopt;
 }
@@ -97,21 +110,19 @@ std::optional<Placement> MemberSelector::select_members(const wire::StripeSet& s
 
   const size_t min_width = kMinDataCount + set.parity_count();
   Placement placement{.set = set.id(), .epoch = set.epoch(), .parity_count = set.parity_count()};
-  std::vector<std::string_view> hosts;
+  FragmentSlots slots(set);
   for (const auto& [is_avoided, is_slow, key, target] : candidates) {
-    if (is_avoided && hosts.size() >= min_width) break;
+    if (is_avoided && placement.targets.size() >= min_width) break;
     if (is_slow && criteria.may_replicate && can_replicate_without(set, target, placement.targets))
       break;
-    const std::string& host = map_.targets.at(target).host();
-    if (std::ranges::count(hosts, host) > 0 && SEAMFS_RULE("S2.domains")) continue;
-    hosts.emplace_back(host);
+    if (!slots.add_target(map_.targets.at(target)) && SEAMFS_RULE("S2.domains")) continue;
     placement.targets.push_back(target);
   }
-  if (hosts.size() < min_width) return std::nullopt;
+  if (placement.targets.size() < min_width) return std::nullopt;
   placement.has_full_members =
       criteria.uses_full_members && space_policy_ == SpacePolicy::kKeepReserve;
   placement.max_data_count =
-      std::min<uint32_t>(set.max_data_count(), hosts.size() - set.parity_count());
+      std::min<uint32_t>(set.max_data_count(), placement.targets.size() - set.parity_count());
   return placement;
 }
 

@@ -20,7 +20,7 @@ struct Placement {
   uint64_t epoch = 0;
   uint32_t max_data_count = 0;  // At least kMinDataCount.
   uint32_t parity_count = 0;
-  // In distinct failure domains, the preferred ones first. Those beyond the stripe are its spares.
+  // In distinct FragmentSlots, the preferred ones first. Those beyond the stripe are its spares.
   std::vector<TargetId> targets;
   bool has_full_members = false;  // A client has found no placement without members of weight 0.
 };

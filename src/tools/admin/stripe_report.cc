@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
+#include "shared/cluster/fragment_slots.h"
 #include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/escape.h"
 #include "tools/admin/loss_report.h"
@@ -44,16 +44,17 @@ struct RepairEstimate {
   double remaining_seconds = 0;  // Of the slowest set.
 };
 
-// Counts those of the set's disks that are down, replaced or outdated.
-size_t count_failure_domains(const wire::ClusterStatus& status,
-                             const wire::DegradedStripeSet& set) {
-  std::set<std::string_view> domains;
+// Returns the most fragments of one stripe on the set's disks that are down, replaced or outdated.
+size_t count_missing_slots(const wire::ClusterStatus& status, const wire::DegradedStripeSet& set) {
+  const auto& sets = status.map().stripe_sets();
+  const auto entry = std::ranges::find(sets, set.progress().set(), &wire::StripeSet::id);
+  FragmentSlots slots(entry != sets.end() ? *entry : wire::StripeSet::default_instance());
   for (const wire::Target& target : status.map().targets()) {
     if (std::ranges::count(set.disks(), target.id(), &wire::WaitingGroup::Disk::target) > 0) {
-      domains.insert(target.host());
+      slots.add_target(target);
     }
   }
-  return domains.size();
+  return slots.get_count();
 }
 
 void report_loss(const wire::ClusterStatus& status, const wire::DegradedStripeSet& set,
@@ -89,11 +90,12 @@ void assess_stripes(const wire::ClusterStatus& status, Health& health) {
     ++unfinished_set_count;
     repaired_count += progress.repaired_count();
     estimate.add_set(progress);
-    if (!set.has_loss() && count_failure_domains(status, set) > kAcknowledgedParityCount) {
-      health.problems.push_back(fmt::format(
-          "Stripe set {} lacks disks in more than {} failure domains. Stripes that were written in "
-          "the seconds before may be unreadable without them, so keep these disks.",
-          progress.set(), kAcknowledgedParityCount));
+    if (!set.has_loss() && count_missing_slots(status, set) > kAcknowledgedParityCount) {
+      health.problems.push_back(
+          fmt::format("Stripe set {} lacks disks with more than {} fragments of a stripe. Stripes "
+                      "that were written in "
+                      "the seconds before may be unreadable without them, so keep these disks.",
+                      progress.set(), kAcknowledgedParityCount));
     }
     if (progress.awaits_absent_disk()) {
       health.problems.push_back(fmt::format(

@@ -96,8 +96,11 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   manager.stripes.is_enabled = settings.get_boolean("stripes", manager.stripes.is_enabled);
   manager.stripes.parity_count =
       settings.get_integer("parity_count", setting_bounds::kParityCount, 0);
-  manager.stripes.spare_domain_count = settings.get_integer(
-      "spare_domain_count", setting_bounds::kSpareDomainCount, manager.stripes.spare_domain_count);
+  if (const int64_t count =
+          settings.get_integer("spare_domain_count", setting_bounds::kSpareDomainCount, -1);
+      count >= 0) {
+    manager.stripes.spare_domain_count = count;
+  }
   manager.stripes.min_stripe_bytes =
       settings.get_integer("min_stripe_kib", setting_bounds::kMinStripeKiB,
                            static_cast<int64_t>(manager.stripes.min_stripe_bytes / kKiB)) *

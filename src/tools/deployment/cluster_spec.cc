@@ -2,12 +2,15 @@
 
 #include <arpa/inet.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
 #include "manager/service/options.h"
 #include "manager/service/servers/failure_domain_label.h"
 #include "shared/cluster/cluster_map.h"
+#include "shared/cluster/fragment_slots.h"
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/escape.h"
 #include "shared/config/failure_settings.h"
 #include "shared/config/setting_bounds.h"
@@ -67,11 +70,11 @@ class SpecParser {
     if (std::ssize(failure_domains_) < kReplicaCount) {
       settings.reject("server", fmt::format("covers {} hosts; {} replicas need as many hosts",
                                             failure_domains_.size(), kReplicaCount));
-    } else if (spec_.has_stripes && std::ssize(failure_domains_) < spec_.parity_count + 2) {
-      settings.reject(
-          "parity_count",
-          fmt::format("is {}, which needs {} failure domains; the servers cover {}",
-                      spec_.parity_count, spec_.parity_count + 2, failure_domains_.size()));
+    } else if (spec_.has_stripes && count_max_stripe_width() < spec_.parity_count + 2) {
+      settings.reject("parity_count", fmt::format("is {}, which needs {} failure domains, or four "
+                                                  "racks of two hosts; the servers cover {}",
+                                                  spec_.parity_count, spec_.parity_count + 2,
+                                                  failure_domains_.size()));
     }
   }
 
@@ -111,6 +114,22 @@ class SpecParser {
     manager.etcd_peer_port = read_port(table, "etcd_peer_port", manager.host, manager.port + 3);
     manager.etcd_directory = table.get_string("etcd_directory", "/var/lib/seamfs/etcd");
     spec_.managers.push_back(manager);
+  }
+
+  // From four racks on, a stripe may use two hosts of each but one.
+  [[nodiscard]] int64_t count_max_stripe_width() const {
+    const int64_t domain_count = std::ssize(failure_domains_);
+    if (domain_count <= kReplicaCount) return domain_count;
+    std::deque<wire::Target> targets;
+    FragmentSlots slots(kAcknowledgedParityCount);
+    for (const ServerSpec& server : spec_.servers) {
+      wire::Target& target = targets.emplace_back();
+      target.set_host(server.failure_domain);
+      target.set_address(fmt::format("{}:{}", server.host, server.port));
+      slots.add_target(target);
+    }
+    return std::max(domain_count,
+                    static_cast<int64_t>(slots.get_count() - kAcknowledgedParityCount));
   }
 
   void read_server(SettingsReader& table) {

@@ -32,6 +32,15 @@ std::vector<MemberTable> list_member_tables() {
   tables[1].running_members[1].domain = 0;
   tables[2].running_members[2].is_leaving = true;
   tables[3].absent_domain_count = 1;
+  // A rack of three hosts and one of two; a rack of two hosts, of which one has two disks.
+  for (const bool has_shared_host : {false, true}) {
+    MemberTable& racks = tables.emplace_back(make_members());
+    racks.max_fragments_per_domain = 2;
+    for (auto& [target, member] : racks.running_members) {
+      member.domain = target / 3;
+      member.host = has_shared_host && target == 1 ? 0 : target;
+    }
+  }
   return tables;
 }
 
@@ -56,15 +65,20 @@ bool is_complete(const ListedStripe& stripe, const MemberTable& members) {
   for (uint32_t subset = 0; subset < 1U << stripe.fragments.size(); ++subset) {
     if (std::popcount(subset) != kWidth) continue;
     uint32_t indexes = 0;
-    uint32_t domains = 0;
+    uint32_t hosts = 0;
+    std::array<uint32_t, kMemberCount> domain_counts{};
     for (size_t position = 0; position < stripe.fragments.size(); ++position) {
       const ListedFragment& fragment = stripe.fragments[position];
       const MemberTable::Member& member = members.running_members.at(fragment.holder);
       if ((subset >> position & 1) == 0 || fragment.is_corrupt || member.is_leaving) continue;
       indexes |= 1U << fragment.index;
-      domains |= 1U << member.domain;
+      hosts |= 1U << (member.domain * kMemberCount + member.host);
+      ++domain_counts[member.domain];
     }
-    if (std::popcount(indexes) == kWidth && std::popcount(domains) == kWidth) return true;
+    if (std::popcount(indexes) == kWidth && std::popcount(hosts) == kWidth &&
+        std::ranges::max(domain_counts) <= members.max_fragments_per_domain) {
+      return true;
+    }
   }
   return false;
 }

@@ -25,6 +25,12 @@ TEST(CapacityTest, TwoRemainingDomainsKeepTheirFreeSpace) {
   EXPECT_EQ(compute_file_capacity(cluster.map, cluster.space).free_bytes, healthy.free_bytes);
 }
 
+TEST(CapacityTest, SixRacksHoldSevenTenthsOfTheirDisks) {
+  const PlannedSets cluster(18, 6, 2);
+  EXPECT_NEAR(static_cast<double>(compute_file_capacity(cluster.map, cluster.space).total_bytes),
+              0.7 * 36 * kDiskBytes, kMiB);
+}
+
 TEST(CapacityTest, SlightlyDifferentCapacitiesMoveNothing) {
   PlannedSets cluster(5);
   for (auto& [id, target] : cluster.map.targets) target.set_weight(target.weight() + id);
@@ -80,7 +86,7 @@ TEST(CapacityTest, FileCapacityFollowsCodingAndFailureDomains) {
   };
   EXPECT_EQ(get_total(PlannedSets(3)), kDiskBytes);
   EXPECT_NEAR(get_total(PlannedSets(6)), 6.0 * kDiskBytes * 3 / 5, kKiB);
-  EXPECT_NEAR(get_total(PlannedSets(12)), 12.0 * kDiskBytes * 8 / 11, kKiB);
+  EXPECT_NEAR(get_total(PlannedSets(12)), 12.0 * kDiskBytes * 7 / 10, kKiB);
   PlannedSets cluster(5);
   cluster.add_server(100 * kDiskBytes);
   cluster.apply_plans();

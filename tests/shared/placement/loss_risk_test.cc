@@ -66,25 +66,58 @@ Risk assess_groups(PlannedSets cluster, double stored_share,
           kReplacementSeconds + max_count * group_bytes / bytes_per_second};
 }
 
+double count_combinations(double size, uint32_t count) {
+  double combination_count = 1;
+  for (uint32_t index = 0; index < count; ++index)
+    combination_count *= (size - index) / (index + 1);
+  return combination_count;
+}
+
+// The sets count as independent samples of all combinations of servers, and a combination that
+// several have counts once.
 Risk assess_stripes(const PlannedSets& cluster, uint32_t parity_count,
                     double bytes_per_second = kStripeRebuildBytesPerSecond) {
   Risk risk{.failure_count = parity_count + 1};
+  const auto server_count = static_cast<uint32_t>(cluster.map.targets.size());
+  const double total_count = count_combinations(server_count, risk.failure_count);
+  double safe_share = 1;
+  double size_sum = 0;
   for (const auto& [id, set] : cluster.map.stripe_sets) {
-    const double size = set.members_size();
-    double combination_count = 1;
-    for (uint32_t index = 0; index <= parity_count; ++index) {
-      combination_count *= (size - index) / (index + 1);
-    }
-    risk.fatal_count += combination_count;
-    // A member stores (k + m) / k of its file bytes, and each is decoded from k others. Without a
-    // spare failure domain, the stripes are also written again.
-    const double width = std::min<double>(size, set.max_data_count() + parity_count);
-    const double rewrite_factor = width == size ? (width - 1) / (width - 1 - parity_count) : 0;
-    const double total_bytes = kFileBytesPerServer * width * (1 + rewrite_factor);
-    risk.rebuild_seconds = std::max(
-        risk.rebuild_seconds, kReplacementSeconds + total_bytes / (size - 1) / bytes_per_second);
+    safe_share *= 1 - count_combinations(set.members_size(), risk.failure_count) / total_count;
+    size_sum += set.members_size();
   }
+  risk.fatal_count = total_count * (1 - safe_share);
+  const double size = size_sum / static_cast<double>(cluster.map.stripe_sets.size());
+  double busiest_share = 0;
+  for (ServerId server = 0; server < server_count; ++server) {
+    busiest_share += cluster.compute_busiest_share(server) / server_count;
+  }
+  // A member stores (k + m) / k of its file bytes, and each is decoded from k others. Without a
+  // spare failure domain, the stripes are also written again.
+  const double width =
+      std::min<double>(size, cluster.get_newest_set().max_data_count() + parity_count);
+  const double rewrite_factor = width == size ? (width - 1) / (width - 1 - parity_count) : 0;
+  const double total_bytes = kFileBytesPerServer * width * (1 + rewrite_factor);
+  risk.rebuild_seconds =
+      kReplacementSeconds + busiest_share * total_bytes / (size - 1) / bytes_per_second;
   return risk;
+}
+
+TEST(LossRiskTest, OverlapShortensRebuildsByMoreThanItAddsFatalCombinations) {
+  fmt::print("| Servers | Disjoint sets | Overlapping sets | Share of fatal quadruples |\n");
+  for (const uint32_t server_count : {40, 80, 120, 250}) {
+    PlannedSets cluster(server_count, 0, 1);
+    const Risk overlapping = assess_stripes(cluster, 3, 70e6);
+    cluster.map.stripe_sets.clear();
+    cluster.options.max_overlap_count = 1;
+    cluster.apply_plans();
+    const Risk disjoint = assess_stripes(cluster, 3, 70e6);
+    const double total_count = count_combinations(server_count, 4);
+    fmt::print("| {} | {} | {} | {:.2g}, {:.2g} |\n", server_count, disjoint.format_cells(),
+               overlapping.format_cells(), disjoint.fatal_count / total_count,
+               overlapping.fatal_count / total_count);
+    EXPECT_LT(overlapping.get_losses_per_year(), 2 * disjoint.get_losses_per_year());
+  }
 }
 
 TEST(LossRiskTest, DefaultAboveSixServersIsSmallestParityThatIsSaferThanReplicas) {

@@ -21,6 +21,7 @@ add_seed_sweep(beyond_fault_model 300 --mode beyond)
 add_seed_sweep(racks 150 --racks)
 add_seed_sweep(absent_managers 40 --faults manager_absence)
 add_seed_sweep(broken_links 40 --faults links_)
+add_seed_sweep(broken_links_with_racks 50 --racks --faults links_to_managers)
 add_test(NAME simulator.seeds_that_failed
          COMMAND seamfs_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt --jobs 6)
 add_test(NAME simulator.seeds_that_failed_beyond_fault_model

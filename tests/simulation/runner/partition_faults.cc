@@ -10,6 +10,25 @@ using namespace std::chrono_literals;
 // A primary's timeout for a reply, the manager's confirmation and the handover.
 constexpr Duration kMaxHandoverDuration = 17s;
 
+// True if the `silent` servers are, for a manager, a lost rack and a minority of the others (L11).
+bool resembles_lost_rack(const SimulatedCluster& cluster, const std::set<std::string>& silent) {
+  return std::ranges::any_of(cluster.get_options().failure_domains, [&](const std::string& rack) {
+    std::multiset<std::string> heard_domains;
+    size_t own_silent_count = 0;
+    size_t other_silent_count = 0;
+    for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+      const std::string domain = cluster.get_failure_domain(index);
+      if (silent.contains(get_server_name(index))) {
+        ++(domain == rack ? own_silent_count : other_silent_count);
+      } else if (domain != rack) {
+        heard_domains.insert(domain);
+      }
+    }
+    return own_silent_count >= 2 && heard_domains.size() > other_silent_count &&
+           *heard_domains.begin() != *heard_domains.rbegin();
+  });
+}
+
 }  // namespace
 
 void FaultInjector::block_links(const NodeNames& first_side, const NodeNames& second_side,
@@ -47,7 +66,8 @@ void FaultInjector::inject_unreachable_server() {
   });
 }
 
-// As the only fault, it lets the managers mark nobody down (L11).
+// As the only fault, it lets the managers mark nobody down (L11). If it resembles a lost rack, they
+// may give up the servers and clients beyond the partition, and only those.
 void FaultInjector::inject_manager_minority() {
   const auto& managers = cluster_.get_options().client.manager_addresses;
   NodeNames minority(managers.begin(), managers.end());
@@ -64,9 +84,13 @@ void FaultInjector::inject_manager_minority() {
   const Duration duration = draw_long_duration() + 10s;
   block_links(majority, minority, duration);
   if (!is_single_fault_) return;
-  schedule_recovery(duration, [this] {
+  const NodeNames lost_nodes = resembles_lost_rack(cluster_, majority) ? majority : NodeNames();
+  for (const std::string& name : lost_nodes) record_contact_loss(name, "", duration);
+  schedule_recovery(duration, [this, lost_nodes] {
     for (const auto& [id, target] : cluster_.get_map().targets) {
-      if (target.is_up() || !status_) continue;
+      if (target.is_up() || lost_nodes.contains(get_server_name(target.server())) || !status_) {
+        continue;
+      }
       status_ = make_violation("a manager that hears a minority marked target {} down", id);
     }
   });

@@ -97,6 +97,7 @@ void draw_stripe_options(Random& random, ClusterOptions& options) {
   stripes.min_stripe_bytes = random.choose_value({1, 1024, 8192});
   stripes.min_fragment_bytes = random.choose_value({1, 512, 4096});
   stripes.min_set_size = random.choose_value({5, 20});
+  stripes.max_overlap_count = 1 + options.seed % 3;
   stripes.max_file_group_count = random.choose_value({1, 2, 8});
   options.server.collection.grace_time = random.choose_value<Duration>({0ms, 30ms, 500ms});
   options.server.collection.conversion_delay = random.choose_value<Duration>({0s, 1s, 30s});

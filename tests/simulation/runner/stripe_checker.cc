@@ -14,15 +14,19 @@ constexpr size_t kMaxListCount = 100'000;
 Status check_stripe(const SimulatedCluster& cluster, const wire::StripeSet& set,
                     const std::vector<StoredFragment>& fragments) {
   std::map<uint32_t, ExtentList> extents_by_index;
-  std::set<std::string> domains;
+  std::multiset<std::string> domains;
+  std::set<ServerId> servers;
   for (const auto& [holder, shape, data] : fragments) {
     if (std::ranges::count(set.members(), holder, &wire::StripeSet::Member::target) == 0) {
       return make_error(EIO, "target={} has a fragment and is no member", holder);
     }
     SEAMFS_RETURN_IF_ERROR(data);
     const std::string domain = cluster.get_failure_domain(get_server_id(holder));
-    if (!domains.insert(domain).second) {
-      return make_error(EIO, "failure_domain={} has two fragments", domain);
+    domains.insert(domain);
+    if (domains.count(domain) > std::max(set.max_fragments_per_domain(), 1U) ||
+        !servers.insert(get_server_id(holder)).second) {
+      return make_error(EIO, "target={} is one holder too many for its host or failure_domain={}",
+                        holder, domain);
     }
     extents_by_index[shape.index].assign(data->extents.begin(), data->extents.end() - 1);
   }

@@ -184,14 +184,14 @@ class WriterLossRun {
 }  // namespace
 
 void draw_writer_loss_options(Random& random, bool has_racks, ClusterOptions& options) {
-  const size_t domain_count = random.draw_integer(7, 9);
+  const size_t domain_count = random.draw_integer(has_racks ? 4 : 7, 9);
   options.server_count = domain_count;
   options.failure_domains.clear();
   if (has_racks) {
     for (size_t index = 0; index < domain_count; ++index) {
       options.failure_domains.push_back(fmt::format("rack-{}", index));
     }
-    options.server_count *= 2;
+    options.server_count *= domain_count < 7 ? 3 : 2;
   }
   options.disk_counts = {1, 1, random.choose_value<uint32_t>({1, 2})};
   options.client.cache_bytes = 64 * kMiB;

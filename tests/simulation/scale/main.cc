@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "simulation/scale/fault_run.h"
 #include "simulation/scale/message_counter.h"
 #include "simulation/scale/survey.h"
 
@@ -11,8 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 void run_phases(ClusterOptions cluster_options, const SurveyOptions& survey_options) {
-  cluster_options.client_count = survey_options.writer_count + survey_options.reader_count;
-  cluster_options.disk.store = {};
   MessageCounter counter;
   SimulatedCluster cluster(std::move(cluster_options));
   cluster.add_message_observer([&](const MessageView& message) { counter.count_message(message); });
@@ -48,7 +47,7 @@ void run_phases(ClusterOptions cluster_options, const SurveyOptions& survey_opti
 int main(int argc, char** argv) {
   seamfs::simulation::ClusterOptions cluster{.server_count = 300, .manager{.group_count = 2400}};
   seamfs::simulation::SurveyOptions survey;
-  CLI::App app("Counts the messages of a simulated survey");
+  CLI::App app("Counts the messages of a simulated survey, or measures the effect of a fault");
   app.option_defaults()->always_capture_default();
   app.add_option("--servers", cluster.server_count)->check(CLI::PositiveNumber);
   app.add_option("--groups", cluster.manager.group_count)->check(CLI::PositiveNumber);
@@ -57,7 +56,30 @@ int main(int argc, char** argv) {
   app.add_option("--records-per-second", survey.records_per_second)->check(CLI::PositiveNumber);
   app.add_option("--record-bytes", survey.record_bytes, "Bytes written of each 47,008-byte slot")
       ->check(CLI::Range(1, 47'008));
+  size_t rack_count = 0;
+  app.add_option("--racks", rack_count, "0: each server is a failure domain");
+  app.add_option("--max-overlap", cluster.manager.stripes.max_overlap_count)
+      ->check(CLI::PositiveNumber);
+  app.add_option("--seed", cluster.seed);
+  seamfs::simulation::FaultOptions fault;
+  app.add_option("--fault", fault.kind, "Loses these servers and a manager")
+      ->check(CLI::IsMember({"none", "host", "two_hosts", "rack"}));
+  app.add_flag("--silent", fault.is_silent, "The fault sends no resets");
+  app.add_flag("--leader", fault.loses_leader, "The lost manager is the leading one");
+  app.add_flag("--idle", fault.is_idle, "The survey ends before the fault");
+  app.add_option("--link-rate", fault.link_bytes_per_second, "With --fault, in bytes per second");
+  app.add_option("--lead-seconds", fault.lead_seconds, "From the survey's start to the fault")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
+  cluster.client_count = survey.writer_count + survey.reader_count;
+  cluster.disk.store = {};
+  for (size_t index = 0; index < rack_count; ++index) {
+    cluster.failure_domains.push_back(fmt::format("rack-{}", index));
+  }
   spdlog::set_level(spdlog::level::err);
-  seamfs::simulation::run_phases(cluster, survey);
+  if (fault.kind.empty()) {
+    seamfs::simulation::run_phases(cluster, survey);
+  } else {
+    seamfs::simulation::run_fault(cluster, survey, fault);
+  }
 }

@@ -34,6 +34,7 @@ Duration Survey::get_delay_until_record(uint64_t record) const {
 }
 
 void Survey::schedule_write(uint64_t record) {
+  if (is_stopped_) return;
   const size_t index = record % options_.writer_count;
   Runtime& runtime = cluster_.get_client_node(index).get_runtime();
   runtime.schedule(get_delay_until_record(record), [this, index, record] {
@@ -58,6 +59,7 @@ void Survey::finish_write(uint64_t record) {
   cluster_.get_client(index).sync(
       handles_[index], [this, next_record, start_time = cluster_.get_time()](const Status& status) {
         SEAMFS_CHECK(status.has_value(), "{}", status.error().message);
+        statistics_.saved_records += kRecordsPerSync;
         statistics_.longest_sync =
             std::max(statistics_.longest_sync, cluster_.get_time() - start_time);
         schedule_write(next_record);
@@ -68,9 +70,11 @@ void Survey::schedule_read(uint64_t record) {
   const size_t index = options_.writer_count + record % options_.reader_count;
   Runtime& runtime = cluster_.get_client_node(index).get_runtime();
   runtime.schedule(get_delay_until_record(record) + kReadDelay, [this, index, record] {
+    if (is_stopped_) return;
     const ByteRange range = get_record_range(record);
     cluster_.get_client(index).read_when_saved(
         handles_[index], range, 30s, [this, range](const Result<ReadResult>& result) {
+          if (is_stopped_ && get_error_code(result) == ETIMEDOUT) return;
           SEAMFS_CHECK(result.has_value(), "{}", result.error().message);
           const std::string bytes = flatten_read_result(range.begin, *result);
           SEAMFS_CHECK(std::ranges::equal(std::as_bytes(std::span(bytes)),

@@ -21,6 +21,7 @@ class Survey {
  public:
   struct Statistics {
     uint64_t written_records = 0;
+    uint64_t saved_records = 0;
     uint64_t verified_records = 0;
     Duration longest_write{};
     Duration longest_sync{};
@@ -30,6 +31,8 @@ class Survey {
   Survey(SimulatedCluster& cluster, SurveyOptions options);
 
   void start();
+  // Calls in progress continue.
+  void stop() { is_stopped_ = true; }
   // Returns the statistics since the last call.
   Statistics take_statistics() { return std::exchange(statistics_, {}); }
 
@@ -45,6 +48,7 @@ class Survey {
   ContentCodec codec_ = ContentCodec::create_positional(0);
   std::vector<HandleId> handles_;  // By client index.
   Duration start_time_{};
+  bool is_stopped_ = false;
   Statistics statistics_;
 };
 

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "manager/service/servers/stripe_set_table.h"
+#include "shared/cluster/stripe_set_loss.h"
 
 namespace seamfs {
 namespace {
 
-// Retires a set that gains a member, because a target is in only one set that takes new stripes.
+// Retires a set that gains a member, because the target may already be in enough active sets.
 void add_member(const wire::Target& target, wire::StripeSet& set) {
   if (std::ranges::count(set.members(), target.id(), &wire::StripeSet::Member::target) > 0) return;
   wire::StripeSet::Member& member = *set.add_members();
@@ -21,7 +22,10 @@ void add_member(const wire::Target& target, wire::StripeSet& set) {
 void recover_stripe_sets(const DiskInventory& inventory, metadata::Head& head, ClusterMap& map) {
   for (const auto& [target, entry] : inventory.disks) {
     for (const StripeSetId id : entry.description.stripe_sets()) {
-      add_member(map.targets.at(target), map.stripe_sets[id]);
+      const auto [set, is_unknown] = map.stripe_sets.try_emplace(id);
+      // With a lower limit than its writers had, losses would be underestimated.
+      if (is_unknown) set->second.set_max_fragments_per_domain(kAcknowledgedParityCount);
+      add_member(map.targets.at(target), set->second);
     }
   }
   const bool is_map_current = inventory.is_map_current(map);

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <memory>
-#include <set>
 
+#include "shared/cluster/fragment_slots.h"
 #include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
@@ -152,29 +152,35 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
 MemberTable::MemberTable(const ClusterMap& map, const wire::StripeSet& entry)
     : set(entry.id()),
       epoch(entry.epoch()),
+      max_fragments_per_domain(get_max_fragments_per_domain(entry)),
       has_lost_disks(has_more_losses_than_parity(map, entry)),
       min_fragment_bytes(std::max(entry.min_fragment_bytes(), 1U)) {
   std::map<std::string_view, size_t> domains;
-  std::set<size_t> absent_domains;
-  std::set<size_t> writable_domains;
+  std::map<std::string_view, size_t> hosts;
+  FragmentSlots absent_slots(entry);
+  FragmentSlots writable_slots(entry);
   for (const auto& member : entry.members()) {
     const wire::Target& target = map.targets.at(member.target());
     const size_t domain = domains.try_emplace(target.host(), domains.size()).first->second;
     has_new_domains |= member.host_checksum() != compute_host_checksum(target);
     has_interrupted_drain |= is_drain_interrupted(target);
     if (target.is_up()) {
-      running_members[target.id()] = {domain, member.is_leaving(), member.weight()};
+      running_members[target.id()] = {
+          .domain = domain,
+          .is_leaving = member.is_leaving(),
+          .weight = member.weight(),
+          .host = hosts.try_emplace(get_host_name(target), hosts.size()).first->second};
       if (!member.is_leaving() && member.weight() > 0 && !target.is_slow()) {
-        writable_domains.insert(domain);
+        writable_slots.add_target(target);
       }
     } else if (!target.is_out()) {
-      absent_domains.insert(domain);
+      absent_slots.add_target(target);
     }
   }
-  absent_domain_count = absent_domains.size();
-  if (!entry.is_retired() && writable_domains.size() > entry.parity_count()) {
-    max_data_count =
-        std::min<uint32_t>(entry.max_data_count(), writable_domains.size() - entry.parity_count());
+  absent_domain_count = absent_slots.get_count();
+  if (!entry.is_retired() && writable_slots.get_count() > entry.parity_count()) {
+    max_data_count = std::min<uint32_t>(entry.max_data_count(),
+                                        writable_slots.get_count() - entry.parity_count());
   }
 }
 

@@ -45,6 +45,7 @@ struct MemberTable {
     bool is_leaving = false;
     uint32_t weight = 0;
     float utilization = 0;  // The used share of its space.
+    size_t host = 0;        // Equal for members of one failure domain that are on one host.
   };
 
   MemberTable() = default;
@@ -55,8 +56,11 @@ struct MemberTable {
   StripeSetId set = 0;
   uint64_t epoch = 0;
   std::map<TargetId, Member> running_members;
-  size_t absent_domain_count = 0;      // With a member that is down and not out.
-  bool has_new_domains = false;        // A member's failure domain differs from the last repair's.
+  uint32_t max_fragments_per_domain = 1;
+  double share = 1;  // See compute_set_share(). Only the maintainer sets it.
+  // The most fragments of one stripe that may be on members that are down and not out.
+  size_t absent_domain_count = 0;
+  bool has_new_domains = false;        // A member's domain or host differs from the last repair's.
   bool has_lost_disks = false;         // More than parity replaces, and not accepted yet.
   bool has_interrupted_drain = false;  // See is_drain_interrupted().
   // The limits of a stripe that is written now.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "server/fragments/maintenance/stripe_task.h"
+#include "shared/cluster/stripe_set_share.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -26,6 +27,12 @@ constexpr size_t kBackgroundShareDivisor = 4;
 // While collection rewrites nothing, its tasks move no bytes, and must keep up with overwrites.
 constexpr size_t kMinChecksPerMember = 8;
 
+// The sets that overlap divide the checks of their sweeps.
+CollectionOptions divide_check_rate(CollectionOptions options, const wire::StripeSet& set) {
+  options.check_interval *= std::max(set.overlap_count(), 1U);
+  return options;
+}
+
 }  // namespace
 
 StripeMaintainer::StripeMaintainer(const FragmentContext& context, stripe::FragmentClient& client,
@@ -33,8 +40,8 @@ StripeMaintainer::StripeMaintainer(const FragmentContext& context, stripe::Fragm
     : context_(context),
       client_(client),
       completion_(set, random_id_),
-      collection_(context.collection, static_cast<uint32_t>(random_id_),
-                  context.runtime.get_time()),
+      collection_(divide_check_rate(context.collection, context.map.stripe_sets.at(set)),
+                  static_cast<uint32_t>(random_id_), context.runtime.get_time()),
       timer_(context.runtime) {
   members_.set = set;
   const wire::StripeScrubPosition& saved = context_.map.stripe_sets.at(set).scrub();
@@ -46,7 +53,9 @@ StripeMaintainer::StripeMaintainer(const FragmentContext& context, stripe::Fragm
 }
 
 void StripeMaintainer::handle_map_change() {
-  MemberTable members(context_.map, context_.map.stripe_sets.at(members_.set));
+  const wire::StripeSet& set = context_.map.stripe_sets.at(members_.set);
+  MemberTable members(context_.map, set);
+  members.share = compute_set_share(context_.map, set);
   for (auto& [target, member] : members.running_members) {
     const auto old = members_.running_members.find(target);
     if (old != members_.running_members.end()) member.utilization = old->second.utilization;
@@ -170,7 +179,7 @@ void StripeMaintainer::update_balancing() {
 }
 
 double StripeMaintainer::count_paced_members() const {
-  return static_cast<double>(members_.running_members.size());
+  return members_.share * static_cast<double>(members_.running_members.size());
 }
 
 void StripeMaintainer::advance_scans() {
@@ -184,7 +193,7 @@ void StripeMaintainer::advance_scans() {
                             max_count / kBackgroundShareDivisor + 1);
     if (state.scan == &collection_ &&
         checks_since_rewrite_ > kMinChecksPerMember * members_.running_members.size()) {
-      limit = std::max(limit, kMinChecksPerMember * members_.running_members.size());
+      limit = std::max(limit, static_cast<size_t>(kMinChecksPerMember * count_paced_members()));
     }
     // Closing a stripe in progress would make its writer send it again (S9).
     const bool is_paused = state.scan == &collection_ && now < context_.overload_end_time;

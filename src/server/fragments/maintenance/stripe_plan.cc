@@ -12,6 +12,7 @@ namespace {
 
 using enum StripeAction::Kind;
 using IndexSet = std::bitset<kMaxDataCount + kMaxParityCount>;
+using Holders = std::array<const MemberTable::Member*, kMaxDataCount + kMaxParityCount>;
 
 // A stripe is widened if it is this much larger than a new one with the same bytes.
 // It exceeds the ratio of a stripe that its writer narrows to avoid the index members.
@@ -51,11 +52,25 @@ bool is_worth_moving(const MemberTable::Member& source, const MemberTable::Membe
            source.utilization > kMaxUtilizationRatio * destination.utilization));
 }
 
-// Selects as many of a stripe's fragments as possible, with at most one for each index and for each
-// failure domain. Intact fragments and emptier disks are preferred.
+// Returns the indexes of which one must leave its holder before `member` may get a fragment (S2).
+IndexSet find_conflicts(const Holders& holders, const MemberTable::Member& member,
+                        uint32_t max_fragments_per_domain) {
+  IndexSet indexes;
+  for (size_t index = 0; index < holders.size(); ++index) {
+    if (holders[index] == nullptr || holders[index]->domain != member.domain) continue;
+    if (holders[index]->host == member.host) return IndexSet().set(index);
+    indexes.set(index);
+  }
+  return indexes.count() < max_fragments_per_domain ? IndexSet() : indexes;
+}
+
+// Selects as many of a stripe's fragments as possible, with at most one for each index and host,
+// and at most the set's limit for each failure domain. Intact fragments and emptier disks are
+// preferred.
 class KeptFragments {
  public:
-  KeptFragments(const ListedStripe& stripe, const MemberTable& members) {
+  KeptFragments(const ListedStripe& stripe, const MemberTable& members)
+      : max_fragments_per_domain_(members.max_fragments_per_domain) {
     for (const ListedFragment& fragment : stripe.fragments) {
       const MemberTable::Member& member = members.running_members.at(fragment.holder);
       if (!member.is_leaving) candidates_.push_back({&fragment, &member});
@@ -73,15 +88,11 @@ class KeptFragments {
   }
 
   [[nodiscard]] const ListedFragment* find_fragment(uint32_t index) const {
-    return kept_[index].fragment;
+    return fragments_[index];
   }
 
-  [[nodiscard]] const ListedFragment* find_in_domain(size_t domain) const {
-    for (const auto& [fragment, member] : kept_) {
-      if (member != nullptr && member->domain == domain) return fragment;
-    }
-    return nullptr;
-  }
+  // Returns the holder of each index, or null.
+  [[nodiscard]] const Holders& get_holders() const { return holders_; }
 
  private:
   struct Candidate {
@@ -89,7 +100,7 @@ class KeptFragments {
     const MemberTable::Member* member = nullptr;
   };
 
-  // Searches for an augmenting path of the bipartite matching.
+  // Searches for an augmenting path of the matching. `index` has no fragment.
   bool assign_index(uint32_t index, bool allows_corrupt, IndexSet& visited) {
     visited.set(index);
     for (const Candidate& candidate : candidates_) {
@@ -97,18 +108,31 @@ class KeptFragments {
           (candidate.fragment->is_corrupt && !allows_corrupt)) {
         continue;
       }
-      const ListedFragment* other = find_in_domain(candidate.member->domain);
-      if (other == nullptr || (!visited[other->index] &&
-                               assign_index(other->index, /*allows_corrupt=*/false, visited))) {
-        kept_[index] = candidate;
-        return true;
+      const IndexSet conflicts =
+          find_conflicts(holders_, *candidate.member, max_fragments_per_domain_);
+      set_fragment(index, candidate);
+      if (conflicts.none()) return true;
+      for (uint32_t other = 0; other < conflicts.size(); ++other) {
+        if (!conflicts[other] || visited[other]) continue;
+        const Candidate displaced{fragments_[other], holders_[other]};
+        set_fragment(other, {});
+        if (assign_index(other, /*allows_corrupt=*/false, visited)) return true;
+        set_fragment(other, displaced);
       }
+      set_fragment(index, {});
     }
     return false;
   }
 
+  void set_fragment(uint32_t index, const Candidate& candidate) {
+    fragments_[index] = candidate.fragment;
+    holders_[index] = candidate.member;
+  }
+
+  const uint32_t max_fragments_per_domain_;
   std::vector<Candidate> candidates_;
-  std::array<Candidate, kMaxDataCount + kMaxParityCount> kept_;
+  std::array<const ListedFragment*, kMaxDataCount + kMaxParityCount> fragments_{};
+  Holders holders_{};
 };
 
 class StripePlanner {
@@ -169,7 +193,7 @@ class StripePlanner {
     for (const ListedFragment& fragment : stripe_.fragments) {
       const MemberTable::Member& member = members_.running_members.at(fragment.holder);
       const ListedFragment* kept = kept_.find_fragment(fragment.index);
-      if (kept != nullptr && !member.is_leaving && kept_.find_in_domain(member.domain) == nullptr) {
+      if (kept != nullptr && !member.is_leaving && has_free_slot(kept_.get_holders(), member)) {
         return StripeAction{kDeleteDuplicate, {}, fragment.holder, kept->holder};
       }
     }
@@ -213,7 +237,7 @@ class StripePlanner {
         continue;
       }
       if (is_parity && !rebuilds.empty() && !has_all_data()) break;
-      if (const auto destination = kept != nullptr ? kept->holder : select_destination(nullptr)) {
+      if (const auto destination = kept != nullptr ? kept->holder : select_destination(index)) {
         rebuilds.push_back({*destination, index, list_sources(index)});
       }
     }
@@ -269,22 +293,22 @@ class StripePlanner {
     const float limit = 0.99F * get_utilization(std::ranges::max(sources, {}, get_utilization));
     std::erase_if(sources, [&](const auto* fragment) { return get_utilization(fragment) < limit; });
     const ListedFragment* source = sources[(seed_ >> 32) % sources.size()];
-    const auto destination = select_destination(source);
+    const auto destination = select_destination(source->index, source);
     if (!destination) return {kKeep};
     return {kRebuild, {{*destination, source->index, {source->holder}}}};
   }
 
   // `moved` is null, or the fragment that the new one replaces.
-  std::optional<TargetId> select_destination(const ListedFragment* moved) {
+  std::optional<TargetId> select_destination(uint32_t index,
+                                             const ListedFragment* moved = nullptr) {
+    planned_holders_[index] = nullptr;
     std::map<uint64_t, TargetId> targets_by_weight_sum;
     uint64_t weight_sum = 0;
     std::optional<TargetId> worker;
     const float mean_utilization = compute_mean_utilization(members_);
     for (const auto& [target, member] : members_.running_members) {
-      const ListedFragment* other = kept_.find_in_domain(member.domain);
-      if (member.is_leaving || (other != nullptr && other != moved) ||
+      if (member.is_leaving || !has_free_slot(planned_holders_, member) ||
           std::ranges::count(state_.full_targets, target) > 0 ||
-          std::ranges::count(destination_domains_, member.domain) > 0 ||
           std::ranges::count(stripe_.fragments, target, &ListedFragment::holder) > 0 ||
           (moved != nullptr && !is_worth_moving(members_.running_members.at(moved->holder), member,
                                                 mean_utilization))) {
@@ -297,8 +321,13 @@ class StripePlanner {
     if (weight_sum == 0) return std::nullopt;
     const TargetId target =
         worker.value_or(targets_by_weight_sum.upper_bound(seed_ % weight_sum)->second);
-    destination_domains_.push_back(members_.running_members.at(target).domain);
+    planned_holders_[index] = &members_.running_members.at(target);
     return target;
+  }
+
+  [[nodiscard]] bool has_free_slot(const Holders& holders,
+                                   const MemberTable::Member& member) const {
+    return find_conflicts(holders, member, members_.max_fragments_per_domain).none();
   }
 
   // The manifest has no checksums of parity, so other parity is no source for it if data suffices.
@@ -368,7 +397,7 @@ class StripePlanner {
   const ListedStripe& stripe_ = state_.stripe;
   const IndexSet intact_indexes_ = find_indexes(stripe_, /*includes_corrupt=*/false);
   const KeptFragments kept_{stripe_, members_};
-  std::vector<size_t> destination_domains_;
+  Holders planned_holders_ = kept_.get_holders();  // With this action's destinations.
 };
 
 }  // namespace

@@ -71,7 +71,7 @@ struct StripeAction {
 StripeAction plan_stripe_action(const StripeState& state, const MemberTable& members,
                                 uint64_t seed);
 
-// True if the stripe lacks an intact fragment in a separate failure domain for some index, unless
+// True if the stripe lacks an intact fragment in a separate slot (S2) for some index, unless
 // its writer may still supply that.
 bool needs_repair(const ListedStripe& stripe, const MemberTable& members);
 

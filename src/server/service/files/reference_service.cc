@@ -18,11 +18,12 @@ SessionId get_writer(StripeId stripe) { return stripe >> 32; }
 
 // False only if the session has ended, or if a later epoch has replaced it as a cleaner's.
 bool may_commit_references(const ClusterMap& map, SessionId writer) {
+  if (map.sessions.contains(writer)) return true;
   SessionId last_session = map.sessions.empty() ? 0 : map.sessions.rbegin()->first;
   for (const auto& [id, set] : map.stripe_sets) {
     last_session = std::max(last_session, get_cleaner_sessions(set).end - 1);
   }
-  return writer > last_session || map.sessions.contains(writer) || is_cleaner_session(map, writer);
+  return writer > last_session || is_cleaner_session(map, writer);
 }
 
 // Returns the prefix of `range` that one request examines.
