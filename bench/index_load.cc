@@ -141,6 +141,7 @@ class Node : private client::RequestRouter::Listener {
 
  private:
   void handle_lookup_revoke(InodeId /*inode*/, ByteRange /*range*/) override {}
+  void handle_refused_overwrite(InodeId /*inode*/, ByteRange /*range*/) override {}
   void fill_report(GroupId /*group*/, wire::LeaseReport& /*report*/) override {}
   void handle_callback(const wire::DataResponse& response) override {
     SEAMFS_CHECK(response.callback().kind() == wire::Callback::FLUSH, "a lease was revoked");
