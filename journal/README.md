@@ -107,6 +107,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [One server with eight disks, and 24 GB/s](measurements/core-scaling.md)
 - [What the fixes of 0.3.0 cost a survey](measurements/cost-of-the-fixes.md)
 - [What the redesigns of 0.4.0 cost a survey](measurements/cost-of-the-redesigns.md)
+- [CPU for each saved byte in 0.4.0](measurements/cpu-per-byte.md)
 - [CPU time per record, with the disk out of the way](measurements/cpu-per-record.md)
 - [The virtual disk's throttle, and fair comparisons on it](measurements/disk-throttle.md)
 - [Measurements of 0.1.0](measurements/earlier-measurements.md)

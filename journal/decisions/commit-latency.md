@@ -50,6 +50,25 @@ Avoiding all members by 0.2 gave 4.95. Avoiding two backups of each group beside
 **The avoidance ends when the primaries are 5% emptier than the median disk**, because even fill then outweighs it. That is 10 s on these disks of 25 GB, and
 700 GB for each disk of 15 TB. On small disks, a long survey keeps only the threads' gain. The older design paid for its rate with index servers that stayed empty.
 
+## At full size
+
+Does the gain hold with 128 servers, 400 writers on 50 machines, and 40 readers? The median machine had 0.2 cores stolen. The variants alternated, after one warm-up. The servers were killed
+3 s after the writers had ended, so lagging readers failed then. No reader had a wrong byte.
+
+| | 12dbbc6 | With both changes |
+|---|---|---|
+| Saved GB/s | 12.3, 13.0, 12.5 | 13.9, 13.9, 12.3 |
+| fsync p50, ms | 43, 43, 41 | 39, 38, 41 |
+| fsync p99, ms | 124, 103, 130 | 103, 94, 151 |
+| Commit p50, ms | 16.3, 16.0, 15.7 | **11.5, 11.0, 12.1** |
+| Stripe p50, ms | 19.9, 19.4, 18.4 | **23.1, 23.1, 23.1** |
+
+**The mean gain is 6%, half of what was lost.** The commit gains 5 ms and the stripe loses 4, because 112 servers now take the fragments of 128. The median server received
+62% of its raw rate, and every tenth 75% or more. The writers' raw rate was 28.5 GB/s and the servers' 34.7, which limits saving to 22.8. These 10 s thus took 1.6 to 1.9 times the limit, and 1.8 to 1.9 before.
+That is not comparable with the 2.8 of the 2 TB survey, which had faster links and includes its tail, and which was not repeated.
+
+What stands in the way: a bare round trip from a busy machine to an idle one takes 4 ms, and an fsync needs three round trips in series between busy ones.
+
 ## Not built
 
 | Option | Why |

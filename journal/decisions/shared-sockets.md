@@ -72,3 +72,19 @@ The CPU times were too noisy to give a factor, but shared sockets never had fewe
 ## Wrong guess
 
 A test with eight channels stalled, and looked like a lost credit. It had queued over 1 GiB, and that limit now holds for the socket as a whole.
+
+## A regression that was mostly the benchmark's
+
+One server with eight disks on two cores seemed to need a quarter more CPU than 0.3.0, and the hand-off was blamed. A profile showed 29% of its time in listings:
+`fragment_load` stores one fragment of each stripe, so since early acknowledgement the servers tried to complete every one. With two parity fragments, which rules that out, the same
+server took 1.4 core-seconds per GB instead of 3.1 to 3.8. The benchmark now omits the cost of reporting recent fragments.
+
+The hand-off costs less with fewer reading threads, which each find more frames at a time. They are now limited to one for each core. tmpfs, two cores of a busy machine, alternately:
+
+| Reading threads | Core-s/GB | Thousand context switches per GB |
+|---|---|---|
+| 8 | 1.70, 1.87, 2.19, 2.14 | 14.9, 14.9, 14.0, 15.0 |
+| 2 | 1.65, 1.81, 1.80, 1.53 | 8.7, 9.5, 9.8, 7.5 |
+| 1 | 1.75, 1.57, 1.80, 1.74 | 11.0, 11.7, 11.9, 9.2 |
+
+Running a disk's handlers on the reading thread would remove the hand-off, but a handler that blocks on its disk would then stop the other disks (P10).
