@@ -25,6 +25,20 @@ remains as the fallback, because only it can find a wrong source or bypass a hol
 A chain is a nested request, so it needs no state, timeout or connection of its own. Codes with cheaper repair were not built. They need a
 new format, or more than k sources.
 
+## From 20 to 120 servers
+
+`RepairScaleTest`, with overlapping sets, 12 + 3 fragments and links of 3.2 MB/s. Each figure is one deterministic run.
+
+| Servers | Under the survey, MB/s | Of the capacity that it leaves | Duration | p99 over the healthy one | Idle, MB/s |
+|---|---|---|---|---|---|
+| 20 | 1.31 | 1/19.5 | 8.1 s | 1.5 | 3.4 |
+| 40 | 2.52 | 1/21.5 | 4.1 s | 1.4 | 6.7 |
+| 80 | 3.50 | 1/32.6 | 3.1 s | 1.3 | 10.0 |
+| 120 | 5.06 | 1/34.6 | 2.0 s | 1.2 | 11.3 |
+
+The last two miss 1/26, so the test fails there. The lost disk has the same bytes in every row, and the task count starts at one and rises by 6% every 250 ms. These short repairs
+therefore probably measure their start. That is not verified: it needs more stored data. With disjoint sets, 40 servers had 1.31 MB/s.
+
 ## The share
 
 Each worker reports the rate at which it stores new fragments. The pacer raises the task count until repair transfers a multiple of that.
