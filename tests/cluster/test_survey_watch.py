@@ -171,7 +171,8 @@ def run_prometheus(cluster, directory):
         if not node.startswith("etcd")
     ]
     config = {
-        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        # The interval also limits the time that a scrape may take.
+        "global": {"scrape_interval": "5s", "evaluation_interval": "1s"},
         "rule_files": [str(REPOSITORY / "packaging" / "alerts.yml")],
         "scrape_configs": [{"job_name": "seamfs", "static_configs": [{"targets": addresses}]}],
     }
