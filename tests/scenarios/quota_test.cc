@@ -236,6 +236,99 @@ TEST_F(QuotaTest, ExistingTreeIsCountedWithItsNestedQuota) {
   EXPECT_EQ(move_entry(nested, "file", team), 0);
 }
 
+TEST_F(QuotaTest, FileWithANameInAnotherProjectMovesBetweenItsOwnDirectories) {
+  const InodeId file = save_file(kRootInode, "file", 1000);
+  ASSERT_EQ(link_file(file, team, "link"), 0);
+  set_quota(team, kMaxBytes);
+  assign_entries(team, {file});
+  EXPECT_EQ(move_entry(kRootInode, "file", create_directory(kRootInode, "outside")), 0);
+  EXPECT_EQ(move_entry(team, "link", kRootInode), EXDEV);
+  EXPECT_EQ(get_usage(team), Usage(1000, 2));
+}
+
+// The passes of `quota remove` end only if no directory reverses the assignment of another.
+TEST_F(QuotaTest, DirectoryWithoutAQuotaDoesNotTakeALinkedFileFromOne) {
+  const InodeId file = save_file(kRootInode, "file", 1000);
+  ASSERT_EQ(link_file(file, team, "link"), 0);
+  set_quota(team, kMaxBytes);
+  assign_entries(team, {file});
+  assign_entries(kRootInode, {file});
+  EXPECT_EQ(get_usage(team), Usage(1000, 2));
+}
+
+TEST_F(QuotaTest, RecoveryReleasesTheNamesThatItRemoves) {
+  set_quota(team, kMaxBytes);
+  const InodeId lines = create_directory(team, "lines");
+  ASSERT_EQ(link_file(save_file(team, "file", 1000), lines, "link"), 0);
+  ASSERT_EQ(get_usage(team), Usage(1000, 3));
+  const std::string backup = read_backup();
+  ASSERT_EQ(remove_entry(lines, "link"), 0);
+  Call call = make_call(team, "lines");
+  call.mutable_remove()->set_is_directory(true);
+  ASSERT_EQ(get_error(call), 0);
+  cluster.run_for(5s);
+  recover_from_file(backup);
+  EXPECT_EQ(get_usage(team), Usage(1000, 1));
+  ASSERT_EQ(remove_entry(team, "file", /*skips_trash=*/true), 0);
+  cluster.run_for(130s);  // The sessions of the replaced clients end.
+  EXPECT_EQ(get_usage(team), Usage(0, 0));
+}
+
+// The simulated store aborts at a transaction of more than kMaxTransactionBytes.
+class QuotaLargeRecordTest : public QuotaTest {
+ protected:
+  static constexpr size_t kCallCount = 1000;
+
+  void set_attribute(InodeId inode, const std::string& name, const std::string& value) {
+    Call call = make_call(inode);
+    call.mutable_set_extended_attribute()->set_name(name);
+    call.mutable_set_extended_attribute()->set_value(value);
+    EXPECT_EQ(get_error(call), 0);
+  }
+  std::vector<InodeId> create_files_with_attributes() {
+    std::vector<InodeId> inodes(kCallCount);
+    for (size_t index = 0; index < kCallCount; ++index) {
+      inodes[index] = create_entry(team, fmt::format("{:0255}", index), S_IFREG).value().id();
+      set_attribute(inodes[index], "user.a", std::string(8186, 'x'));
+    }
+    return inodes;
+  }
+  // The calls reach the manager together.
+  void truncate_files(const std::vector<InodeId>& inodes) {
+    const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+      return message.header.manager_request().namespace_request().has_truncate();
+    });
+    std::vector<PendingCall<void>> calls;
+    cluster.get_client_node(0).get_runtime().run_exclusive([&] {
+      for (const InodeId inode : inodes) {
+        cluster.get_client(0).truncate(inode, 1, calls.emplace_back(cluster).make_callback());
+      }
+    });
+    cluster.run_for(100ms);
+    cluster.get_fabric().release_messages(hold);
+    for (const PendingCall<void>& call : calls) ASSERT_OK(call.wait_for_result());
+  }
+};
+
+TEST_F(QuotaLargeRecordTest, AssignmentOfAPageFitsInTransactions) {
+  const std::vector<InodeId> inodes = create_files_with_attributes();
+  set_quota(team, kMaxBytes);
+  assign_entries(team, inodes);
+  EXPECT_EQ(get_usage(team), Usage(0, kCallCount));
+}
+
+TEST_F(QuotaLargeRecordTest, TruncatesOfManyFilesFitInTransactions) {
+  truncate_files(create_files_with_attributes());
+}
+
+TEST_F(QuotaLargeRecordTest, TruncatesOfOneFileFitInTransactions) {
+  const InodeId inode = save_file(team, "line", 0);
+  for (int index = 0; index < 256; ++index) {
+    set_attribute(inode, fmt::format("user.{:03}", index), std::string(24, 'x'));
+  }
+  truncate_files(std::vector(2 * kCallCount, inode));
+}
+
 TEST_F(QuotaTest, SurvivesFailoversARestartAndARecovery) {
   set_quota(team, kMaxBytes);
   save_file(team, "deleted", 1000);

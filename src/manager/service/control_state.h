@@ -132,6 +132,7 @@ class ControlState {
   void respond_with_grant(Caller caller, wire::ManagerResponse response, bool is_urgent);
 
   [[nodiscard]] size_t get_operation_count() const;
+  [[nodiscard]] size_t get_byte_count() const { return batch_.byte_count; }
   // True if further requests must wait for the next batch.
   [[nodiscard]] bool is_batch_full() const;
   // Starts a transaction if the batch needs one or `is_commit_due`. Calls `handle_completion`

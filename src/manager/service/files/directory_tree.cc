@@ -336,7 +336,10 @@ Result<wire::NamespaceReply> DirectoryTree::rename(const wire::NamespaceRequest&
   if (destination->target && destination->target->inode().id() == inode.id()) {
     return make_reply(*source->target);
   }
-  if (!is_same_parent) {
+  // A file can be in another project than its directory: it was linked before a quota was set, an
+  // assignment has not reached it yet, or a recovery has moved it to lost+found.
+  if (is_directory ? !is_same_parent
+                   : source->directory.project_id() != destination->directory.project_id()) {
     SEAMFS_RETURN_IF_ERROR(projects_.check_move(*source->target, destination->directory));
   }
   if (is_directory && !is_same_parent) {

@@ -11,6 +11,7 @@ namespace seamfs {
 namespace {
 
 constexpr size_t kFilesPerPage = 500;
+constexpr size_t kMaxBytesPerBatch = kMiB;  // A record with attributes and links has up to 45 KiB.
 constexpr Duration kRoundInterval = std::chrono::milliseconds(500);
 // The stored bytes are too high for a while after a large truncate, and always in format 1.
 constexpr int kMaxInexactCount = 20;
@@ -85,7 +86,10 @@ void QuotaMeter::advance_measurement() {
     const auto entry = unread_inodes_.extract(next++);
     track_file(entry.key(), entry.mapped());
   }
-  std::erase_if(uncharged_files_, [this](const auto& measured) { return charge_file(measured); });
+  const size_t byte_limit = state_.get_byte_count() + kMaxBytesPerBatch;
+  std::erase_if(uncharged_files_, [&](const auto& measured) {
+    return state_.get_byte_count() < byte_limit && charge_file(measured);
+  });
   if (inodes_.get_projects().take_limit_change()) {
     // The rest get their marks with their next measurement.
     for (auto entry = files_.begin(); entry != files_.end() && !state_.is_batch_full(); ++entry) {

@@ -88,24 +88,35 @@ Result<wire::NamespaceReply> QuotaService::assign_project(const wire::NamespaceR
   SEAMFS_RETURN_IF_ERROR(status);
   wire::NamespaceReply reply;
   for (auto& [id, record] : records) {
-    const bool is_assigned = assign_inode(record, *directory);
-    if (is_assigned) reply.set_has_assigned_inodes(true);
-    if (is_assigned || call.assign_project().measures_all_files()) meter_.await_measurement(id);
+    if (!needs_assignment(record, *directory)) continue;
+    // Large records exceed one transaction. The repeated call assigns the rest.
+    if (reply.has_assigned_inodes() && state_.is_batch_full()) {
+      return std::unexpected(Error{kCacheMiss});
+    }
+    assign_inode(record, directory->project_id());
+    reply.set_has_assigned_inodes(true);
+    meter_.await_measurement(id);
+  }
+  if (call.assign_project().measures_all_files()) {
+    for (const auto& [id, record] : records) meter_.await_measurement(id);
   }
   return reply;
 }
 
-bool QuotaService::assign_inode(InodeRecord& record, const InodeRecord& directory) {
-  const ProjectId id = directory.project_id();
+bool QuotaService::needs_assignment(const InodeRecord& record, const InodeRecord& directory) const {
+  if (projects_.check_move(record, directory)) return false;
   // It may have been renamed since the listing. A record of format 1 or 2 has no name. A file with
   // several names belongs to the project of its first, if that has one.
   const InodeId directory_id = directory.inode().id();
   const auto old_projects = projects_.list_enclosing_projects(record.project_id());
-  const bool is_in_directory =
-      record.name().empty() || record.directory() == directory_id ||
-      ((old_projects.empty() || old_projects.front()->record.is_removed()) &&
-       std::ranges::count(record.other_links(), directory_id, &InodeRecord::Link::directory) != 0);
-  if (!is_in_directory || projects_.check_move(record, directory)) return false;
+  const bool has_project = !old_projects.empty() && !old_projects.front()->record.is_removed();
+  if (has_project && directory.project_id() == 0 && !record.other_links().empty()) return false;
+  return record.name().empty() || record.directory() == directory_id ||
+         (!has_project && std::ranges::count(record.other_links(), directory_id,
+                                             &InodeRecord::Link::directory) != 0);
+}
+
+void QuotaService::assign_inode(InodeRecord& record, ProjectId id) {
   if (projects_.is_top_directory(record)) {
     ProjectRecord nested = projects_.get_projects().at(record.inode().id()).record;
     nested.set_parent_id(id);
@@ -114,7 +125,6 @@ bool QuotaService::assign_inode(InodeRecord& record, const InodeRecord& director
     projects_.charge_inode(record, id, record.charged_bytes());
     inodes_.save_inode(record);
   }
-  return true;
 }
 
 Result<wire::NamespaceReply> QuotaService::list_quotas(const wire::NamespaceRequest& call) {

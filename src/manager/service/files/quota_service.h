@@ -19,8 +19,9 @@ class QuotaService {
   void fill_status(wire::ClusterStatus& status) const;
 
  private:
-  // Returns whether that has changed anything.
-  bool assign_inode(metadata::InodeRecord& record, const metadata::InodeRecord& directory);
+  [[nodiscard]] bool needs_assignment(const metadata::InodeRecord& record,
+                                      const metadata::InodeRecord& directory) const;
+  void assign_inode(metadata::InodeRecord& record, ProjectId id);
   Status add_quota(const ProjectTable::Project& project, wire::NamespaceReply& reply);
 
   ControlState& state_;

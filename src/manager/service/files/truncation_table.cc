@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxPendingCalls = 100'000;
 constexpr int kMaxCallersPerTruncation = 1000;
 constexpr size_t kMaxOperationsPerBatch = 2000;
+constexpr size_t kMaxBytesPerBatch = kMiB;
 constexpr size_t kMaxResizedGroupsPerBatch = 65'536;
 
 bool changes_protection(const metadata::TruncationRecord& record) {
@@ -105,10 +106,11 @@ void TruncationTable::handle_progress(TargetId sender, const wire::TruncationPro
 void TruncationTable::advance_truncations() {
   // These have a budget of their own, so that namespace calls that fill batches delay none.
   const size_t operation_limit = state_.get_operation_count() + kMaxOperationsPerBatch;
+  const size_t byte_limit = state_.get_byte_count() + kMaxBytesPerBatch;
   size_t group_count = 0;
-  for (auto next = files_.begin(); next != files_.end() &&
-                                   group_count < kMaxResizedGroupsPerBatch &&
-                                   state_.get_operation_count() < operation_limit;) {
+  for (auto next = files_.begin();
+       next != files_.end() && group_count < kMaxResizedGroupsPerBatch &&
+       state_.get_operation_count() < operation_limit && state_.get_byte_count() < byte_limit;) {
     auto& [inode, file] = *next;
     if (!file.running) {
       start_truncation(inode, file);
@@ -181,6 +183,8 @@ void TruncationTable::start_truncation(InodeId inode, File& file) {
 
   const wire::Inode& attributes = record->inode();
   *running.mutable_reply()->mutable_inode() = attributes;
+  // One transaction saves the reply for every caller. It grants no lease, so no client caches it.
+  running.mutable_reply()->mutable_inode()->clear_extended_attributes();
 
   state_.head.set_last_truncation(state_.head.last_truncation() + 1);
   truncation.set_id(state_.head.last_truncation());

@@ -104,6 +104,15 @@ class NamespaceEditor final : public NamespaceRecovery {
     image_.put_record(key, project);
   }
 
+  void release_name(InodeRecord& record) {
+    const std::string key = keys::make_key(keys::kProject, record.project_id());
+    if (!image_.records.contains(key)) return;
+    record.set_charged_name_count(record.charged_name_count() - 1);
+    auto project = image_.get_record<metadata::ProjectRecord>(key);
+    project.set_name_count(project.name_count() - 1);
+    image_.put_record(key, project);
+  }
+
   // The lost history may have restored the file, so it must not expire.
   void take_from_trash(const std::string& key) {
     const auto event = image_.get_record<wire::AuditEvent>(key);
@@ -136,6 +145,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     if (!has_link(record, directory, name)) return;
     remove_link(record, directory, name);
     record.mutable_inode()->set_link_count(record.inode().link_count() - 1);
+    release_name(record);
     image_.put_record(keys::make_key(keys::kInode, entry.inode()), record);
   }
 
