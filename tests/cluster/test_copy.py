@@ -741,6 +741,76 @@ def test_copy_of_a_deleted_hard_link_is_restored_separately(source, restored, tm
     assert (restored.path / "b").samefile(restored.path / "c")
 
 
+def test_link_that_the_cluster_refuses_becomes_a_separate_file(cluster, source, restored):
+    (source.path / "team").mkdir()
+    source.write("line", b"data")
+    for name in ("link", "team/link"):
+        os.link(source.path / "line", source.path / name)
+    seal(source / "line")
+    (restored.path / "team").mkdir(parents=True)
+    run_seamfs("quota", "set", cluster.admin_file, split_location(restored / "team")[1], "1GB")
+    for _ in range(2):
+        run_copy(source.location, restored.location)
+        run_seamfs("verify", restored.location)
+    assert [restored.read(name) for name in ("line", "link", "team/link")] == [b"data"] * 3
+    assert (restored.path / "line").samefile(restored.path / "link")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a device node needs root")
+def test_special_files_survive_a_round_trip(source, destination, restored):
+    types = {"fifo": stat.S_IFIFO, "socket": stat.S_IFSOCK, "device": stat.S_IFCHR}
+
+    def describe_files(directory):
+        statuses = [(directory.path / name).stat() for name in types]
+        return [(item.st_mode, item.st_uid, item.st_mtime_ns, item.st_rdev) for item in statuses]
+
+    for minor_number in (3, 5):
+        for name, file_type in types.items():
+            (source.path / name).unlink(missing_ok=True)
+            os.mknod(source.path / name, file_type | 0o640, os.makedev(1, minor_number))
+            os.chown(source.path / name, 1000 + minor_number, 0)
+        run_copy(source.location, destination.location)
+        run_seamfs("verify", destination.location)
+        run_copy(destination.location, restored.location)
+        assert describe_files(restored) == describe_files(source)
+    restored.delete("fifo")
+    expect_failure("expected a special file", "verify", restored.location, exit_status=2)
+    restored.write("fifo", b"data")
+    expect_failure("refusing to replace", "copy", destination.location, restored.location)
+
+
+def test_attributes_of_a_directory_are_verified(source, restored):
+    os.setxattr(source.path, "user.client", b"first")
+    run_copy(source.location, restored.location)
+    run_seamfs("verify", restored.location)
+    os.setxattr(restored.path, "user.client", b"wrong")
+    expect_failure("differs from the manifest", "verify", restored.location, exit_status=2)
+    run_copy(source.location, restored.location)
+    run_seamfs("verify", restored.location)
+
+
+def test_follower_copies_the_attributes_of_a_changing_file(source, restored):
+    source.write("line", b"header")
+    os.setxattr(source.path / "line", "user.note", b"first")
+    arguments = (source.location, restored.location, "--follow")
+    with (source.path / "line").open("ab", buffering=0) as file, start_copy(*arguments) as follower:
+
+        def append_and_read_note():
+            file.write(b"record")
+            os.fsync(file.fileno())
+            with contextlib.suppress(OSError):
+                return os.getxattr(restored.path / "line", "user.note")
+            return None
+
+        wait_until(lambda: append_and_read_note() == b"first")
+        os.setxattr(source.path / "line", "user.note", b"second")
+        wait_until(lambda: append_and_read_note() == b"second")
+        follower.terminate()
+        assert follower.wait() == 0
+    run_copy(source.location, restored.location)
+    assert describe_tree(restored) == describe_tree(source)
+
+
 def test_invalid_arguments(tmp_path):
     tree = tmp_path / "tree"
     tree.mkdir()
@@ -755,9 +825,12 @@ def test_invalid_arguments(tmp_path):
         ("INDEX/COUNT", "copy", tree, copy, "--shard", "2/2"),
         ("is not a time", "copy", tree, copy, "--undo-since", "yesterday"),
         ("has no manifest", "verify", tree),
-        ("not a file, a directory or a symbolic link", "copy", tree, copy),
+        ("it is a special file", "copy", tree / "pipe", copy),
     ]:
         expect_failure(message, *arguments)
+    (tree / ".seamfs-copy").mkdir()
+    (tree / ".seamfs-copy" / "data").write_bytes(b"data")
+    expect_failure("is reserved", "copy", tree, copy)
     assert (copy / "file").read_bytes() == b"file"
 
 

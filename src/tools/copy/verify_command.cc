@@ -85,7 +85,7 @@ class TreeVerifier {
     Status status;
     if (S_ISDIR(attributes.mode)) status = verify_directory(location, is_recorded);
     if (S_ISREG(attributes.mode)) status = verify_file(location, is_recorded);
-    if (S_ISLNK(attributes.mode)) status = verify_symlink(location, attributes);
+    if (!attributes.has_contents()) status = verify_node(location, attributes);
     if (status) return;
     report(location, {{"error", status.error().message}}, false,
            "ERROR: " + escape_message(status.error().message));
@@ -99,15 +99,21 @@ class TreeVerifier {
     for (const auto& [name, attributes] : listing->entries) {
       verify_entry(directory.get_child(name), attributes, listing->recorded_names.contains(name));
     }
-    return {};
+    return listing->is_owned_by_copy ? verify_attributes(directory, listing->attributes) : Status{};
   }
 
-  static Status verify_symlink(const Location& link, const Attributes& attributes) {
-    if (!link.store->is_file_system()) return {};
-    const auto status = link.store->get_status(link.path);
+  // Outside a cluster, a special file may exist only in the manifest.
+  static Status verify_node(const Location& node, const Attributes& attributes) {
+    if (!node.store->is_file_system()) return {};
+    const auto status = node.store->get_status(node.path);
     SEAMFS_RETURN_IF_ERROR(status);
-    if (*status && (*status)->attributes.link_target == attributes.link_target) return {};
-    return make_error(EBADMSG, "expected a link to {}", quote_bytes(attributes.link_target));
+    if (*status && is_same_node((*status)->attributes, attributes)) return {};
+    if (S_ISLNK(attributes.mode)) {
+      return make_error(EBADMSG, "expected a link to {}", quote_bytes(attributes.link_target));
+    }
+    if (!*status && !node.store->is_cluster()) return {};
+    return make_error(EBADMSG, "expected a special file with mode={:o} device_number={:#x}",
+                      attributes.mode, attributes.device_number);
   }
 
   Status verify_file(const Location& file, bool is_recorded) {

@@ -22,6 +22,7 @@ void visit_fields(Attributes& value, auto visit) {
   visit("gid", value.gid);
   visit("modification_time_ns", value.modification_time_ns);
   visit("size", value.size);
+  visit("device_number", value.device_number);
   visit("is_protected", value.is_protected);
   visit("is_sealed", value.is_sealed);
   visit("link_target", value.link_target);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <map>
 #include <string>
 
@@ -15,12 +17,15 @@ struct Attributes {
   uint32_t gid = 0;
   int64_t modification_time_ns = 0;
   uint64_t size = 0;  // Of a regular file.
+  uint64_t device_number = 0;
   bool is_protected = false;
   bool is_sealed = false;
   std::string link_target;
   std::string link_group;  // Of a regular file with hard links: equal for all its names.
   std::map<std::string, std::string> extended_attributes;
 
+  // False for symbolic links and special files, which their attributes describe completely.
+  [[nodiscard]] bool has_contents() const { return S_ISREG(mode) || S_ISDIR(mode); }
   bool operator==(const Attributes&) const = default;
 };
 
@@ -67,8 +72,8 @@ struct Manifest {
 struct DirectoryManifest {
   Attributes attributes;
   bool owns_directory = false;  // It was absent or empty, so it gets `attributes`.
-  // Includes the entries that the source has deleted. Except for symbolic links, only the file type
-  // is set.
+  // Includes the entries that the source has deleted. Of those with contents, only the file type is
+  // set.
   std::map<std::string, Attributes> entries;
 
   bool operator==(const DirectoryManifest&) const = default;

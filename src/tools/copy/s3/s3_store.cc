@@ -130,7 +130,10 @@ class S3Store : public Store {
     return write_document(path, bytes);
   }
   Status create_directories(const Path& /*path*/) override { return {}; }
-  Status create_symlink(const Path& /*path*/, const std::string& /*target*/) override { return {}; }
+  Status create_node(const Path& /*path*/, const Attributes& /*attributes*/) override { return {}; }
+  Status set_extended_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
+    return {};
+  }
   Status set_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
     return {};
   }

@@ -40,6 +40,7 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
                                     .gid = inode.gid(),
                                     .modification_time_ns = inode.modification_time_ns(),
                                     .size = S_ISREG(inode.mode()) ? attributes.size : 0,
+                                    .device_number = inode.device_number(),
                                     .is_protected = inode.is_protected(),
                                     .is_sealed = inode.is_sealed(),
                                     .link_target = inode.symlink_target()},

@@ -113,16 +113,22 @@ class ClusterStore : public Store {
     }
     SEAMFS_RETURN_IF_ERROR(resolved);
     if (resolved->inode) return {};
-    return create_entry(*resolved, S_IFDIR | (ACCESSPERMS & ~get_umask()), "");
+    return create_entry(*resolved, {.mode = S_IFDIR | (ACCESSPERMS & ~get_umask())});
   }
 
-  Status create_symlink(const Path& path, const std::string& target) override {
+  Status create_node(const Path& path, const Attributes& attributes) override {
+    const uint32_t type = attributes.mode & S_IFMT;
+    if ((S_ISCHR(type) || S_ISBLK(type)) && !is_root_user()) {
+      return make_error(EPERM, "only root may create a device node");
+    }
     const auto resolved = resolve_path(*client_, path.native(), FinalSymlink::kKeep);
     SEAMFS_RETURN_IF_ERROR(resolved);
-    if (resolved->inode && S_ISLNK(resolved->inode->mode())) {
+    if (resolved->inode && (resolved->inode->mode() & S_IFMT) == type) {
       SEAMFS_RETURN_IF_ERROR(remove_entry(*resolved));
     }
-    return create_entry(*resolved, S_IFLNK | ACCESSPERMS, target);
+    Attributes initial = attributes;
+    initial.mode = type | (S_ISLNK(type) ? ACCESSPERMS : S_IRUSR | S_IWUSR);
+    return create_entry(*resolved, initial);
   }
 
   Status create_hard_link(const Path& path, const Path& link_path) override {
@@ -149,7 +155,7 @@ class ClusterStore : public Store {
     // Only an admin could undo the seal.
     if (inode->is_sealed()) return {};
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
-    SEAMFS_RETURN_IF_ERROR(set_extended_attributes(*inode, attributes));
+    SEAMFS_RETURN_IF_ERROR(write_user_attributes(*inode, attributes));
     wire::NamespaceRequest::SetAttributes changes;
     if (is_root_user()) changes.set_uid(attributes.uid);
     if (is_root_user() || is_group_member(attributes.gid)) changes.set_gid(attributes.gid);
@@ -161,6 +167,13 @@ class ClusterStore : public Store {
       SEAMFS_RETURN_IF_ERROR(set_protected(*client_, path.native(), true));
     }
     return attributes.is_sealed ? set_sealed(*client_, path.native(), true) : Status{};
+  }
+
+  Status set_extended_attributes(const Path& path, const Attributes& attributes) override {
+    const auto inode = find_inode(path);
+    SEAMFS_RETURN_IF_ERROR(inode);
+    SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
+    return write_user_attributes(*inode, attributes);
   }
 
   Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {
@@ -195,7 +208,7 @@ class ClusterStore : public Store {
   }
 
   // The caller owns `inode`, and so could make it writable. Removals come first, to make room.
-  Status set_extended_attributes(const wire::Inode& inode, const Attributes& attributes) {
+  Status write_user_attributes(const wire::Inode& inode, const Attributes& attributes) {
     const auto send_change = [&](const std::string& name, const std::string* value) {
       ExtendedAttributeChange change;
       change.set_name(name);
@@ -219,10 +232,11 @@ class ClusterStore : public Store {
   }
 
   // Succeeds if another shard has created the entry.
-  Status create_entry(const ResolvedPath& entry, uint32_t mode, const std::string& target) {
+  Status create_entry(const ResolvedPath& entry, const Attributes& attributes) {
     SEAMFS_RETURN_IF_ERROR(check_access(entry.parent, W_OK));
-    auto request = make_create_request(mode, geteuid(), getegid());
-    request.set_symlink_target(target);
+    auto request = make_create_request(attributes.mode, geteuid(), getegid());
+    request.set_symlink_target(attributes.link_target);
+    request.set_device_number(attributes.device_number);
     request.set_is_exclusive(false);
     SEAMFS_RETURN_IF_ERROR(
         client_->call(&Client::create, entry.parent.id(), entry.name, std::move(request)));

@@ -91,6 +91,9 @@ Result<EntryStatus> get_local_status(const Path& path, int descriptor) {
     attributes.link_group = fmt::format("{}:{}-{}", status->stx_dev_major, status->stx_dev_minor,
                                         make_identity(*status));
   }
+  if (S_ISCHR(attributes.mode) || S_ISBLK(attributes.mode)) {
+    attributes.device_number = makedev(status->stx_rdev_major, status->stx_rdev_minor);
+  }
   if (S_ISLNK(attributes.mode)) {
     std::string target(PATH_MAX, 0);
     const ssize_t length = readlink(path.c_str(), target.data(), target.size());

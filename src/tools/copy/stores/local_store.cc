@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 // File systems such as exFAT have no owners, modes or extended attributes. The manifest has them.
 bool has_failed(int result) { return result != 0 && errno != EPERM && errno != ENOTSUP; }
 
-Status set_extended_attributes(const Path& path, const Attributes& attributes) {
+Status write_user_attributes(const Path& path, const Attributes& attributes) {
   const auto current = get_local_status(path);
   SEAMFS_RETURN_IF_ERROR(current);
   if (current->attributes.extended_attributes == attributes.extended_attributes) return {};
@@ -81,23 +81,30 @@ class LocalStore : public Store {
 
   Status create_directories(const Path& path) override { return create_synced_directories(path); }
 
-  Status create_symlink(const Path& path, const std::string& target) override {
-    std::error_code error;
-    if (fs::is_symlink(path, error)) unlink(path.c_str());
-    if (symlink(target.c_str(), path.c_str()) != 0) {
-      return make_system_error("create the link", path);
+  Status create_node(const Path& path, const Attributes& attributes) override {
+    const uint32_t type = attributes.mode & S_IFMT;
+    const auto old = get_local_status(path);
+    if (old && (old->attributes.mode & S_IFMT) == type) unlink(path.c_str());
+    if (S_ISLNK(type)) {
+      if (symlink(attributes.link_target.c_str(), path.c_str()) != 0) {
+        return make_system_error("create the link", path);
+      }
+    } else if (mknod(path.c_str(), type | S_IRUSR | S_IWUSR, attributes.device_number) != 0) {
+      if (errno == EPERM) errno = ENOTSUP;  // Also for a device node, unless the user is root.
+      return make_system_error("create the special file", path);
     }
     return sync_directory(path.parent_path());
   }
 
   Status set_attributes(const Path& path, const Attributes& attributes) override {
     const bool is_link = S_ISLNK(attributes.mode);
-    const FileDescriptor file(is_link ? -1 : open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+    const FileDescriptor file(
+        attributes.has_contents() ? open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW) : -1);
     if (has_failed(lchown(path.c_str(), geteuid() == 0 ? attributes.uid : -1, attributes.gid))) {
       return make_system_error("change the owner of", path);
     }
     if (!is_link) {
-      SEAMFS_RETURN_IF_ERROR(set_extended_attributes(path, attributes));
+      SEAMFS_RETURN_IF_ERROR(write_user_attributes(path, attributes));
       if (has_failed(chmod(path.c_str(), get_permissions(attributes)))) {
         return make_system_error("change the mode of", path);
       }
@@ -111,6 +118,10 @@ class LocalStore : public Store {
     }
     if (file.is_open() && fsync(file.get()) != 0) return make_system_error("sync", path);
     return {};
+  }
+
+  Status set_extended_attributes(const Path& path, const Attributes& attributes) override {
+    return write_user_attributes(path, attributes);
   }
 
   Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {

@@ -22,6 +22,11 @@ std::unexpected<Error> make_foreign_file_error(const Location& file) {
                     file.quote());
 }
 
+bool is_same_node(const Attributes& first, const Attributes& second) {
+  return (first.mode & S_IFMT) == (second.mode & S_IFMT) &&
+         first.link_target == second.link_target && first.device_number == second.device_number;
+}
+
 uint32_t get_permissions(const Attributes& attributes) {
   const bool has_owner =
       geteuid() == 0 || (attributes.uid == geteuid() && attributes.gid == getegid());

@@ -127,13 +127,15 @@ class Store {
   // Atomic. Only the owner can read the new file.
   virtual Status create_file(const Path& path, std::string_view bytes) = 0;
   virtual Status create_directories(const Path& path) = 0;
-  // Replaces an existing link.
-  virtual Status create_symlink(const Path& path, const std::string& target) = 0;
+  // Creates a symbolic link or a special file, and replaces an existing one of its type. Fails with
+  // ENOTSUP if only a manifest can hold that special file.
+  virtual Status create_node(const Path& path, const Attributes& attributes) = 0;
   // These two are for a cluster.
   virtual Status create_hard_link(const Path& path, const Path& link_path);
   virtual Status remove_hard_link(const Path& link_path);
   // Sets all that the store supports, except the size. Only root sets the owner.
   virtual Status set_attributes(const Path& path, const Attributes& attributes) = 0;
+  virtual Status set_extended_attributes(const Path& path, const Attributes& attributes) = 0;
 
   virtual Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) = 0;
   virtual Result<std::unique_ptr<SourceFile>> open_file(const Path& path) = 0;
@@ -158,6 +160,8 @@ std::unexpected<Error> make_foreign_file_error(const Location& file);
 
 // False for the extended attributes that belong to one machine, such as ACLs and security labels.
 inline bool is_copied_attribute(std::string_view name) { return name.starts_with("user."); }
+// True if two symbolic links or special files have the same type, target and device number.
+bool is_same_node(const Attributes& first, const Attributes& second);
 // Returns the permission bits that a copy gets. It has no set-ID bit without its owner.
 uint32_t get_permissions(const Attributes& attributes);
 // Returns those of a copy that is still being written.

@@ -346,8 +346,22 @@ Status Destination::commit(Manifest manifest) {
   return stays_complete ? directory_.save_manifest(manifest_) : save_manifest(State::kSaved);
 }
 
-Status Destination::complete(const std::vector<Location>& new_links) {
-  if (manifest_.state == State::kComplete && new_links.empty()) return {};
+Status Destination::copy_extended_attributes() {
+  const auto& expected = manifest_.attributes.extended_attributes;
+  if (manifest_.state != State::kSaved || !file_.store->is_file_system() ||
+      stored_attributes_.is_sealed || expected == stored_attributes_.extended_attributes ||
+      (!expected.empty() && expected == copied_extended_attributes_)) {
+    return {};
+  }
+  SEAMFS_RETURN_IF_ERROR(check_stamp());
+  SEAMFS_RETURN_IF_ERROR(file_.store->set_extended_attributes(file_.path, manifest_.attributes));
+  copied_extended_attributes_ = expected;
+  return save_manifest(State::kSaved);
+}
+
+Result<std::vector<Location>> Destination::complete(const std::vector<Location>& new_links) {
+  std::vector<Location> refused_links;
+  if (manifest_.state == State::kComplete && new_links.empty()) return refused_links;
   SEAMFS_CHECK(manifest_.state != State::kUpdating);
   if (manifest_.attributes.is_sealed && file_.store->is_cluster() &&
       !stored_attributes_.is_sealed) {
@@ -363,11 +377,17 @@ Status Destination::complete(const std::vector<Location>& new_links) {
     return directory_.load_checked_record(offset, manifest_);
   }));
   for (const Location& link : new_links) {
-    SEAMFS_RETURN_IF_ERROR(create_link_copy(file_, manifest_, link));
+    const Status status = create_link_copy(file_, manifest_, link);
+    if (!status && (status.error().code == EXDEV || status.error().code == EMLINK)) {
+      refused_links.push_back(link);
+    } else {
+      SEAMFS_RETURN_IF_ERROR(status);
+    }
   }
   SEAMFS_RETURN_IF_ERROR(file_.store->set_attributes(file_.path, manifest_.attributes));
   SEAMFS_RETURN_IF_ERROR(save_manifest(State::kComplete));
-  return data_->delete_staged_data();
+  SEAMFS_RETURN_IF_ERROR(data_->delete_staged_data());
+  return refused_links;
 }
 
 }  // namespace seamfs::copy

@@ -43,9 +43,12 @@ class Destination {
   Status rewind(uint64_t offset);
   // Makes `manifest` the stored one, once all its segments are saved.
   Status commit(Manifest manifest);
+  // Gives the saved copy of a file that is still changing its extended attributes.
+  Status copy_extended_attributes();
   // Makes the saved copy a plain file or object with its attributes and its seal. Before those, it
-  // gets the hard links `new_links`.
-  Status complete(const std::vector<Location>& new_links);
+  // gets the hard links `new_links`. Returns those of them that are under another quota or exceed
+  // the limit on names.
+  Result<std::vector<Location>> complete(const std::vector<Location>& new_links);
 
  private:
   Status take_lock();
@@ -71,6 +74,8 @@ class Destination {
   Manifest manifest_;
   std::unique_ptr<CopyData> data_;
   Attributes stored_attributes_;  // Those that the store enforces.
+  // The last ones that copy_extended_attributes() has set. The store may lack the space for some.
+  std::map<std::string, std::string> copied_extended_attributes_;
   bool is_uncertain_ = false;
   std::mutex record_mutex_;
   std::map<uint64_t, SegmentRecord> saved_records_;  // The highest, which a follower needs again.

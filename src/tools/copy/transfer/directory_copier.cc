@@ -7,22 +7,23 @@
 namespace seamfs::copy {
 namespace {
 
-// `recorded` is what the manifest had for this name.
-Status copy_symlink(const Location& link, const Attributes& attributes,
-                    const Attributes& recorded) {
-  Store& store = *link.store;
+// Copies a symbolic link or a special file. `recorded` is what the manifest had for this name.
+Status copy_node(const Location& node, const Attributes& attributes, const Attributes& recorded) {
+  Store& store = *node.store;
   if (!store.is_file_system()) return {};
-  const auto status = store.get_status(link.path);
+  const auto status = store.get_status(node.path);
   SEAMFS_RETURN_IF_ERROR(status);
-  const std::string target = *status ? (*status)->attributes.link_target : "";
-  if (target == attributes.link_target) {
+  if (*status && is_same_node((*status)->attributes, attributes)) {
     if (attributes == recorded) return {};
-  } else if (!*status || (!target.empty() && target == recorded.link_target)) {
-    SEAMFS_RETURN_IF_ERROR(store.create_symlink(link.path, attributes.link_target));
+  } else if (!*status || is_same_node((*status)->attributes, recorded)) {
+    const Status created = store.create_node(node.path, attributes);
+    if (!created && created.error().code == ENOTSUP && !S_ISLNK(attributes.mode)) return {};
+    SEAMFS_RETURN_IF_ERROR(created);
   } else {
-    return make_error(EEXIST, "refusing to replace it by a symbolic link");
+    return make_error(EEXIST, "refusing to replace it by a {}",
+                      S_ISLNK(attributes.mode) ? "symbolic link" : "special file");
   }
-  return store.set_attributes(link.path, attributes);
+  return store.set_attributes(node.path, attributes);
 }
 
 // Lets the owner add entries to a directory that an earlier run has made read-only.
@@ -87,7 +88,7 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
     if (has_successor && !has_other_type(*old_manifest, entry.first, successor->second)) {
       return false;
     }
-    if (S_ISLNK(entry.second.mode) && !store.is_file_system()) return has_successor;
+    if (!entry.second.has_contents() && !store.is_file_system()) return has_successor;
     const auto attributes = find_entry(destination.get_child(entry.first));
     return attributes && !*attributes;
   });
@@ -95,17 +96,17 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
     if (has_other_type(*manifest, name, attributes)) {
       progress.report_failure(destination.get_child(name).quote(),
                               {EEXIST, "refusing to replace it by an entry of another type"});
-    } else if (S_ISREG(attributes.mode) || S_ISDIR(attributes.mode)) {
+    } else if (attributes.has_contents()) {
       manifest->entries[name] = {.mode = attributes.mode & S_IFMT};
-    } else if (S_ISLNK(attributes.mode)) {
-      const Location link = destination.get_child(name);
+    } else {
+      const Location node = destination.get_child(name);
       const auto recorded = manifest->entries.find(name);
-      const Status copied = copy_symlink(
-          link, attributes, recorded != manifest->entries.end() ? recorded->second : Attributes{});
+      const Status copied = copy_node(
+          node, attributes, recorded != manifest->entries.end() ? recorded->second : Attributes{});
       if (copied) {
         manifest->entries[name] = attributes;
       } else {
-        progress.report_failure(link.quote(), copied.error());
+        progress.report_failure(node.quote(), copied.error());
       }
     }
   }

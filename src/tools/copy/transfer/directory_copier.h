@@ -13,8 +13,8 @@ bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
 // no attributes yet.
 Result<DirectoryManifest> prepare_directory(const Location& destination);
 
-// Creates the copy of a directory with its symbolic links, and stores its manifest. Reports the
-// links that it cannot create to `progress`.
+// Creates the copy of a directory with its symbolic links and special files, and stores its
+// manifest. Reports those that it cannot create to `progress`.
 Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
                                                 const Location& destination, Progress& progress);
 

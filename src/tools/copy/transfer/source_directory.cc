@@ -40,6 +40,7 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
         return make_error(EBUSY, "the copy of this directory is unfinished");
       }
       listing.attributes = (*manifest)->attributes;
+      listing.is_owned_by_copy = (*manifest)->owns_directory;
       listing.entries = std::move((*manifest)->entries);
     }
   }

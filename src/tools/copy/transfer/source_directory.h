@@ -13,6 +13,7 @@ struct DirectoryListing {
   Attributes attributes;
   std::map<std::string, Attributes> entries;  // Excludes the manifests.
   bool has_manifest = false;
+  bool is_owned_by_copy = false;         // As DirectoryManifest::owns_directory.
   bool has_reserved_name = false;        // An entry is named kManifestDirectoryName.
   std::set<std::string> recorded_names;  // Those that the manifest has.
 };

@@ -50,27 +50,22 @@ bool TreeCopier::run_round() {
     progress.report_failure(source_.quote(), {ENOENT, "no such file or directory"});
   } else if (S_ISLNK((*attributes)->mode)) {
     progress.report_failure(source_.quote(), {ELOOP, "it is a symbolic link; name its target"});
+  } else if (!(*attributes)->has_contents()) {
+    progress.report_failure(source_.quote(), {EINVAL, "it is a special file; name its directory"});
   } else {
     add_entry(source_, destination_, **attributes, /*needs_manifest=*/false);
   }
   states_.clear();
   if (destination_.store->is_cluster()) plan_links();
-
-  uint64_t byte_count = 0;
-  for (const FileTask& task : files_) byte_count += task.attributes.size;
-  PendingBytes pending(progress, context_.options.is_following ? 0 : byte_count);
-  std::ignore = run_in_parallel(files_.size(), context_.options.job_count, [&](size_t index) {
-    FileTask& task = files_[index];
-    const bool is_following = context_.options.is_following;
-    if (!is_following) pending.subtract(task.attributes.size);
-    if (const Status status = is_following ? follow_file(task) : copy_file(task); !status) {
-      progress.report_failure(task.source.quote(), status.error());
-      task.state = {};
-    }
-    return Status{};
-  });
-  for (FileTask& task : std::exchange(files_, {}))
-    states_[task.source.path] = std::move(task.state);
+  copy_files([](const FileTask& task) { return task.needs_copy == true; });
+  std::set<Path> refused_links;
+  for (const FileTask& task : files_) {
+    for (const Location& link : task.refused_links) refused_links.insert(link.path);
+  }
+  copy_files([&](const FileTask& task) { return refused_links.contains(task.destination.path); });
+  for (FileTask& task : std::exchange(files_, {})) {
+    if (task.needs_copy == true) states_[task.source.path] = std::move(task.state);
+  }
   for (const auto& [directory, manifest] : std::exchange(directories_, {})) {
     if (const Status status = complete_directory_copy(directory, manifest); !status) {
       progress.report_failure(directory.quote(), status.error());
@@ -79,6 +74,27 @@ bool TreeCopier::run_round() {
   if (progress.failure_count == old_failure_count) return true;
   copied_directories_.clear();
   return false;
+}
+
+void TreeCopier::copy_files(const std::function<bool(const FileTask&)>& is_selected) {
+  std::vector<FileTask*> tasks;
+  uint64_t byte_count = 0;
+  for (FileTask& task : files_) {
+    if (!is_selected(task)) continue;
+    tasks.push_back(&task);
+    byte_count += task.attributes.size;
+  }
+  const bool is_following = context_.options.is_following;
+  PendingBytes pending(context_.progress, is_following ? 0 : byte_count);
+  std::ignore = run_in_parallel(tasks.size(), context_.options.job_count, [&](size_t index) {
+    FileTask& task = *tasks[index];
+    if (!is_following) pending.subtract(task.attributes.size);
+    if (const Status status = is_following ? follow_file(task) : copy_file(task); !status) {
+      context_.progress.report_failure(task.source.quote(), status.error());
+      task.state = {};
+    }
+    return Status{};
+  });
 }
 
 void TreeCopier::add_entry(const Location& source, const Location& destination,
@@ -91,8 +107,6 @@ void TreeCopier::add_entry(const Location& source, const Location& destination,
         {{source, destination, attributes, has_copy}, std::move(state), needs_manifest});
   } else if (S_ISDIR(attributes.mode)) {
     status = add_directory(source, destination, needs_manifest);
-  } else if (!S_ISLNK(attributes.mode)) {
-    status = make_error(EINVAL, "it is not a file, a directory or a symbolic link");
   }
   if (!status) context_.progress.report_failure(source.quote(), status.error());
 }
@@ -119,7 +133,7 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
   DirectoryManifest outline{.attributes = listing->attributes};
   for (const auto& [name, attributes] : listing->entries) {
     outline.entries[name] =
-        S_ISLNK(attributes.mode) ? attributes : Attributes{attributes.mode & S_IFMT};
+        attributes.has_contents() ? Attributes{attributes.mode & S_IFMT} : attributes;
   }
   if (context_.options.shard_count > 0) {
     SEAMFS_RETURN_IF_ERROR(prepare_directory(destination));
@@ -147,15 +161,17 @@ void TreeCopier::plan_links() {
       context_.progress.report_failure(task.source.quote(), task.needs_copy.error());
     }
   }
-  std::erase_if(files_, [](const FileTask& task) { return task.needs_copy != true; });
 }
 
-Status TreeCopier::complete_file(const FileTask& task, Destination& destination) {
+Status TreeCopier::complete_file(FileTask& task, Destination& destination) {
   if (!task.new_links.empty() &&
       destination.get_manifest().attributes.link_group != task.attributes.link_group) {
     return make_error(EAGAIN, "its hard links have changed during the copy. Repeat the command");
   }
-  return destination.complete(task.new_links);
+  auto refused_links = destination.complete(task.new_links);
+  SEAMFS_RETURN_IF_ERROR(refused_links);
+  task.refused_links = *std::move(refused_links);
+  return {};
 }
 
 Result<std::unique_ptr<Destination>> TreeCopier::open_destination(const FileTask& task,
@@ -210,7 +226,7 @@ Status TreeCopier::follow_file(FileTask& task) {
   SEAMFS_RETURN_IF_ERROR(is_current);
   const Manifest& manifest = state.destination->get_manifest();
   if (!*is_current || !is_ready_for_completion(manifest.attributes, *task.destination.store)) {
-    return {};
+    return state.destination->copy_extended_attributes();
   }
   if (manifest.state != Manifest::State::kComplete) ++context_.progress.file_count;
   SEAMFS_RETURN_IF_ERROR(complete_file(task, *state.destination));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "tools/copy/transfer/destination.h"
 #include "tools/copy/transfer/hard_links.h"
 
@@ -26,15 +28,16 @@ class TreeCopier {
   struct FileTask : PlannedFile {
     FileState state;
     bool needs_manifest = false;
+    std::vector<Location> refused_links;  // Of `new_links`. They become separate copies.
   };
 
   // `needs_manifest` is true if the manifest of its directory names `source`.
   void add_entry(const Location& source, const Location& destination, const Attributes& attributes,
                  bool needs_manifest);
   Status add_directory(const Location& source, const Location& destination, bool needs_manifest);
-  // Removes the tasks of the names that are hard links in the destination.
   void plan_links();
-  static Status complete_file(const FileTask& task, Destination& destination);
+  void copy_files(const std::function<bool(const FileTask&)>& is_selected);
+  static Status complete_file(FileTask& task, Destination& destination);
   Status copy_file(FileTask& task);
   Status follow_file(FileTask& task);
   Result<std::unique_ptr<Destination>> open_destination(const FileTask& task, SourceFile& source);
