@@ -188,6 +188,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
 - [An etcd directory of another installation](bugs/metadata/foreign-etcd-directory.md)
 - [Timeouts against a large etcd database](bugs/metadata/large-etcd-database.md)
+- [Records with extended attributes exceeded a transaction](bugs/metadata/large-records-exceed-a-transaction.md)
 - [Recognizing an old etcd state after the cluster has resumed](bugs/metadata/late-revision-reports.md)
 - [A layout that was derived without some disks stayed wrong](bugs/metadata/layout-from-missing-disks.md)
 - [`local up` returned before the third etcd member](bugs/metadata/local-up-before-etcd.md)
@@ -226,6 +227,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A killed `unlink` or `rename` removed a file that was saved later](bugs/mount/killed-removal-erases-later-write.md)
 - [A killed process's write landed after its lock had ended](bugs/mount/killed-write-after-unlock.md)
 - [A late release dropped the lock of a newer handle](bugs/mount/late-release-drops-lock.md)
+- [`link` of an existing file failed with `ENOENT`](bugs/mount/link-after-remote-links.md)
 - [A lock makes `fstat` of a truncated file fail without managers](bugs/mount/lock-makes-fstat-fail-without-managers.md)
 - [Lock waiters take all workers of a mount](bugs/mount/lock-waiters-take-all-workers.md)
 - [Locks outlived their process at the limit of ranges](bugs/mount/locks-outlive-their-process.md)
@@ -267,6 +269,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [fstat of a removed directory failed with ESTALE](bugs/namespace/fstat-of-a-removed-directory.md)
 - [getcwd keeps the old path after another node's rename](bugs/namespace/getcwd-after-a-remote-rename.md)
 - [getcwd fails in a directory that was moved from a busy parent](bugs/namespace/getcwd-fails-in-a-moved-directory.md)
+- [Hard links across quotas](bugs/namespace/hard-links-across-quotas.md)
 - [A late save changes no modification time](bugs/namespace/late-save-keeps-the-modification-time.md)
 - [A name that is not UTF-8 aborted every manager](bugs/namespace/latin-1-name-aborts-managers.md)
 - [Open MPI's readers left files that nobody could delete](bugs/namespace/lock-files-in-a-protected-directory.md)

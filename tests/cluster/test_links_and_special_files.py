@@ -147,3 +147,19 @@ def test_restore_of_a_tree_returns_all_its_links(cluster, directories, unique_na
     run_seamfs("trash", "restore", cluster.client_file, f"/{unique_name}/tree")
     assert (tree / "a").samefile(tree / "b")
     assert (tree / "c").samefile(directories[0] / "outside")
+
+
+def test_link_succeeds_after_removals_of_names_from_another_node(directories):
+    """No call below sends GETATTR, which would correct the kernel's count of links."""
+    first, second, _ = directories
+    (first / "a").write_bytes(b"data")
+    os.link(first / "a", first / "b")
+    os.link(second / "a", second / "c")
+    descriptor = os.open(first / "c", os.O_PATH)  # Keeps the inode in the kernel.
+    try:
+        for name in "ab":
+            (first / name).unlink()
+        os.link(first / "c", first / "d")
+    finally:
+        os.close(descriptor)
+    assert (first / "d").stat().st_nlink == 2

@@ -46,6 +46,7 @@ class KernelInode {
   std::function<void(uint64_t size)> send_setattr_reply;  // Set while that reply waits for pages.
   uint64_t setattr_count = 0;
   std::atomic<bool> has_pages = false;
+  std::atomic<bool> has_had_hard_links = false;  // At any lookup.
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;
   std::atomic<InodeId> parent = 0;  // Of a directory's dentry, or 0 if that is not known.

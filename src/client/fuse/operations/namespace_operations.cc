@@ -174,6 +174,13 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   SizePublisher& sizes = request.mount.sizes;
   const auto kernel_inode = request.mount.inodes.get_inode(inode->id());
   if (!probe_name && kernel_inode->has_pages) std::ignore = sizes.lower_size(*kernel_inode);
+  // The kernel counts this mount's unlinks, and refuses a link at a count of 0. It learns of other
+  // nodes' links from this reply, which it must ignore while its size may be too small.
+  if (!probe_name && S_ISREG(inode->mode())) {
+    if (inode->link_count() > 1) kernel_inode->has_had_hard_links = true;
+    if (kernel_inode->has_had_hard_links && !kernel_inode->has_pages)
+      sizes.raise_size(*kernel_inode);
+  }
   fuse_entry_param entry = register_entry(request.mount, {*inode, inode->symlink_target().size()});
   if (S_ISDIR(inode->mode())) record_directory_entry(request, inode->id(), {parent, name});
   if (S_ISREG(inode->mode())) {
