@@ -328,6 +328,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: servers
 
+- [A slow disk that writers avoided was not demoted](bugs/servers/avoided-disk-was-not-demoted.md)
 - [A demoted disk throttled a cluster of four servers](bugs/servers/demoted-disk-among-four.md)
 - [A short failure of a whole disk cost it its log](bugs/servers/disk-failure-ends-during-replay.md)
 - [A blocked drain advised deleting an intact file](bugs/servers/drain-advice-omits-accept-loss.md)

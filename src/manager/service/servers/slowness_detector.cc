@@ -18,6 +18,7 @@ constexpr int kOutlierDelayRatio = 2;
 // Replaces that while most servers lack CPU time, which spreads their delays widely.
 constexpr int kStarvedDelayRatio = 4;
 constexpr double kHealthyDiskSpeedRatio = 2.5;
+constexpr double kSlowDiskSpeedRatio = 5;
 // A target whose rate is below this share of its peak has lost throughput. Only then does it count
 // as stalled, or as late with less than kNoiseDelay.
 constexpr double kThrottledRateShare = 0.67;
@@ -126,7 +127,12 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
   const bool delays_groups = is_late && own.group_delay >= kToleratedDelay;
   if (!delays_groups) target.stall_start.reset();
   target.commit_score = advance_score(target.commit_score, delays_groups, elapsed, kUnfitDelayTime);
-  target.score = advance_score(target.score, is_late, elapsed, kDetectionTime);
+  // Writers avoid such a disk within a second, and it then shows no delay. A hung one writes
+  // nothing.
+  const bool writes_slowly =
+      is_late && own.write_rate > 0 && kSlowDiskSpeedRatio * own.disk_speed < median_.disk_speed;
+  target.score =
+      advance_score(target.score, is_late, writes_slowly ? 2 * elapsed : elapsed, kDetectionTime);
   Duration stall_time{};
   if (is_late) {
     target.delay_sums.at(find_cause(own)) += std::min(own.delay, kStallDelay);
@@ -185,8 +191,10 @@ bool SlownessDetector::is_saturated(const Target& target, const TargetPerformanc
   if (find_cause(own) == Slowness::DISK && 2 * own.disk_delay >= own.peak_disk_delay) {
     return kHealthyDiskSpeedRatio * own.disk_speed >= median_.disk_speed;
   }
-  // The capacity of a link or CPU is known only from what it has carried.
+  // The capacity of a link or CPU is known only from what it has carried. The disk's write rate
+  // shows only the inbound traffic, so it excuses no long stall of commits.
   return own.write_rate >= rate_share * target.peak_write_rate &&
+         own.group_delay < kSlowStallTime + kOutlierDelayRatio * median_.delay &&
          own.heartbeat_delay < kStallDelay && own.pause - median_.pause < kNoiseDelay;
 }
 
