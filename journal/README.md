@@ -414,6 +414,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A truncate of refused bytes waits during an upgrade](bugs/space/truncate-of-refused-bytes-in-an-upgrade.md)
 - [A handle inherited the loss from its own `O_TRUNC`](bugs/space/truncating-open-after-enospc.md)
 - [The loss of one of three servers purged the trash](bugs/space/two-domains-have-no-capacity.md)
+- [Unequal racks overstated the capacity](bugs/space/unequal-racks-overstate-capacity.md)
 - [A waiting append blocks a reserved file of the same client](bugs/space/waiting-append-blocks-a-reserved-file.md)
 
 ## Bugs: stripes

@@ -36,7 +36,11 @@ the same cluster reached when overdriven. The fault always takes the primary of 
 | 24 in 4 racks | A rack | 0.63 s, 0.95 | 1.03 s, 0.91 | 2.16 s, 0.80 | 2.25 s, 0.79 |
 
 With the leading manager, the targets of 2 s and 0.9 are missed: its successor waits 1.5 s before any failover can begin. The racks rewrote no byte.
-The 16 servers rewrote up to 78 kB, about one stripe, while they rebuilt 13 MB. I did not establish why.
+The 16 servers rewrote up to 78 kB, about one stripe, while they rebuilt 13 MB.
+
+A tester logged each rewrite in four seeds at 4,000 records a second, which counted 137 to 248 kB. Most were inline bytes that became stripes, which the same
+counter includes. Collection rewrote up to five stripes that were over 90% dead. Only one stripe was rewritten for lack of a slot: hedges had left duplicates on both
+spares. Deleting those duplicates first avoided the rewrite, but at k + 1 distinct fragments. That exception to S4 was not worth 63 kB, and was not kept.
 
 On 12 local processes in six racks, on tmpfs at 10 MB/s, a rack and a manager were killed. The cluster rebuilt 24 MB, rewrote nothing, and stored 1.44 bytes
 for each saved byte. The longest fsync took 32 ms, so that rack cannot have had the current primary.

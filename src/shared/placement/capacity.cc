@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <map>
 #include <numeric>
-#include <set>
 #include <vector>
 
 #include "shared/cluster/fragment_slots.h"
@@ -111,22 +111,31 @@ uint64_t compute_replicated_bytes(const ClusterMap& map, const Domains& domains)
                                 std::clamp<size_t>(domains.size(), 2, group_size));
 }
 
-// Returns the file bytes that fit into `domains` with the best coding that the map allows.
+// Returns the file bytes that fit into `domains` with the best coding that each set allows. Writers
+// use all active sets alike, also the narrower ones that lack a small rack.
 uint64_t compute_file_bytes(const ClusterMap& map, const Domains& domains) {
-  std::set<std::tuple<uint32_t, uint32_t, bool>> codings;
+  std::map<std::tuple<uint32_t, uint32_t, bool>, double> set_counts;  // By coding.
+  double total_set_count = 0;
   for (const auto& [id, set] : map.stripe_sets) {
     if (set.is_retired()) continue;
-    codings.emplace(set.max_data_count(), set.parity_count(), set.max_fragments_per_domain() > 1);
+    ++set_counts[{set.max_data_count(), set.parity_count(), set.max_fragments_per_domain() > 1}];
+    ++total_set_count;
   }
-  uint64_t file_bytes = compute_replicated_bytes(map, domains);
-  for (const auto& [max_data_count, parity_count, has_two_slots_per_domain] : codings) {
+  const uint64_t replicated_bytes = compute_replicated_bytes(map, domains);
+  if (set_counts.empty()) return replicated_bytes;
+  double inverse_sum = 0;
+  for (const auto& [coding, set_count] : set_counts) {
+    const auto [max_data_count, parity_count, has_two_slots_per_domain] = coding;
     const std::vector<uint64_t> slots = list_slot_bytes(domains, has_two_slots_per_domain);
+    uint64_t file_bytes = replicated_bytes;
     for (uint32_t count = 2; count <= max_data_count; ++count) {
       file_bytes =
           std::max(file_bytes, count * compute_fragment_bytes(slots, count + parity_count));
     }
+    if (set_counts.size() == 1 || file_bytes == 0) return file_bytes;
+    inverse_sum += set_count / static_cast<double>(file_bytes);
   }
-  return file_bytes;
+  return static_cast<uint64_t>(total_set_count / inverse_sum);
 }
 
 bool is_outdated(const wire::StripeSet::Member& published, const wire::StripeSet::Member& current) {

@@ -31,6 +31,28 @@ TEST(CapacityTest, SixRacksHoldSevenTenthsOfTheirDisks) {
               0.7 * 36 * kDiskBytes, kMiB);
 }
 
+TEST(CapacityTest, CapacityCountsTheNarrowerSetsOfUnequalRacks) {
+  for (const std::vector<uint32_t>& host_counts :
+       {std::vector<uint32_t>{40, 40, 40, 10}, {20, 20, 20, 20, 5, 5}}) {
+    PlannedSets cluster(0, 0, 0);
+    TargetId target_count = 0;
+    for (uint32_t rack = 0; rack < host_counts.size(); ++rack) {
+      for (uint32_t host = 0; host < host_counts[rack]; ++host) {
+        cluster.add_target(target_count++, rack);
+      }
+    }
+    cluster.apply_plans();
+    double mean_ratio = 0;
+    for (const auto& [id, set] : cluster.map.stripe_sets) {
+      mean_ratio += (1 + static_cast<double>(set.parity_count()) / set.max_data_count()) /
+                    static_cast<double>(cluster.map.stripe_sets.size());
+    }
+    const FileCapacity capacity = compute_file_capacity(cluster.map, cluster.space);
+    EXPECT_NEAR(static_cast<double>(capacity.total_bytes) * mean_ratio / kDiskBytes, target_count,
+                0.1);
+  }
+}
+
 TEST(CapacityTest, SlightlyDifferentCapacitiesMoveNothing) {
   PlannedSets cluster(5);
   for (auto& [id, target] : cluster.map.targets) target.set_weight(target.weight() + id);

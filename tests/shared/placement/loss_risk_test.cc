@@ -116,7 +116,7 @@ TEST(LossRiskTest, OverlapShortensRebuildsByMoreThanItAddsFatalCombinations) {
     fmt::print("| {} | {} | {} | {:.2g}, {:.2g} |\n", server_count, disjoint.format_cells(),
                overlapping.format_cells(), disjoint.fatal_count / total_count,
                overlapping.fatal_count / total_count);
-    EXPECT_LT(overlapping.get_losses_per_year(), 2 * disjoint.get_losses_per_year());
+    EXPECT_LT(overlapping.get_losses_per_year(), 1.05 * disjoint.get_losses_per_year());
   }
 }
 
