@@ -59,6 +59,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Stripe sets overlap](decisions/overlapping-sets.md)
 - [A packed index](decisions/packed-index.md)
 - [The default parity count](decisions/parity-count.md)
+- [One client for every distribution](decisions/portable-client.md)
 - [The library at exit and at fork](decisions/process-exit-and-fork.md)
 - [Protections, the trash and sealed pages](decisions/protections-and-trash.md)
 - [Closing a Python client beside `io` wrappers](decisions/python-wrappers.md)

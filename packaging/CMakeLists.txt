@@ -1,5 +1,12 @@
 include(CMakePackageConfigHelpers)
+include(portable.cmake)
 
+set(CPACK_GENERATOR DEB CACHE STRING "DEB, RPM or TGZ")
+if(CPACK_GENERATOR STREQUAL TGZ)
+  set(pkg_config_prefix "\${pcfiledir}/../..")
+else()
+  set(pkg_config_prefix ${CMAKE_INSTALL_PREFIX})
+endif()
 configure_file(seamfs.pc.in seamfs.pc @ONLY)
 configure_package_config_file(seamfs-config.cmake.in seamfs-config.cmake
                               INSTALL_DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/seamfs
@@ -15,14 +22,17 @@ install(FILES ../README.md ../CHANGELOG.md ../LICENSE alerts.yml dashboard.json
         DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES seamfs-copy@.service DESTINATION lib/systemd/system)
 
-set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "SeamFS maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed file system for many writers of one file")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS fuse3)
+if(SEAMFS_ARCHIVE_DIRECTORY)
+  string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libc6 (>= ${SEAMFS_GLIBC_VERSION})")
+else()
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+endif()
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ca-certificates, python3, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/prerm
                                        ${CMAKE_CURRENT_SOURCE_DIR}/triggers)
@@ -40,4 +50,15 @@ else()
   set(CPACK_DEBIAN_PACKAGE_CONFLICTS seamfs)
   set(CPACK_DEBIAN_PACKAGE_REPLACES seamfs)
 endif()
+
+set(CPACK_SYSTEM_NAME linux-${CMAKE_SYSTEM_PROCESSOR})
+set(CPACK_RPM_FILE_NAME RPM-DEFAULT)
+set(CPACK_RPM_PACKAGE_LICENSE Apache-2.0)
+set(CPACK_RPM_PACKAGE_DESCRIPTION "${CPACK_PACKAGE_DESCRIPTION_SUMMARY}")
+set(CPACK_RPM_PACKAGE_REQUIRES fuse3)
+set(CPACK_RPM_PACKAGE_RELOCATABLE OFF)
+set(CPACK_RPM_SPEC_MORE_DEFINE "%define _build_id_links none\n%define __requires_exclude pkg-config")
+set(CPACK_RPM_EXCLUDE_FROM_AUTO_FILELIST_ADDITION /usr/sbin /usr/lib/systemd /usr/lib/systemd/system
+    /usr/lib64/cmake /usr/lib64/pkgconfig)
+set(CPACK_VERBATIM_VARIABLES ON)
 include(CPack)

@@ -9,9 +9,11 @@ declare -A package_sets=(
     libtomlplusplus-dev libxxhash-dev mold ninja-build nlohmann-json3-dev pkg-config
     prometheus-cpp-dev protobuf-compiler zlib1g-dev"
   [test]="etcd-client fio iproute2 libaio1 libgmock-dev libgtest-dev nftables openssl prometheus
-    python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist python3-segyio rsync"
+    python3-dask python3-fsspec python3-h5py python3-numpy python3-pytest python3-pytest-timeout
+    python3-pytest-xdist python3-segyio python3-xarray python3-zarr rsync"
   [lint]="clang-19 clang-format-19 git libclang-rt-19-dev mypy"
-  [package]="dpkg-dev file git python3-pip python3-setuptools python3-venv python3-wheel"
+  [package]="dpkg-dev file git libcivetweb-dev libnghttp2-dev make nasm openssl python3-pip
+    python3-setuptools python3-venv python3-wheel rpm"
 )
 [[ $(uname -m) != x86_64 ]] || package_sets[client]+=" libipsec-mb-dev"
 package_sets[build]="${package_sets[client]} etcd-server librocksdb-dev libutf8proc-dev"

@@ -294,19 +294,23 @@ class Client:
 
     def listdir(self, path: PathLike = "/") -> list[str]:
         """Returns the names in byte order, decoded as by os.fsdecode()."""
+        return list(self._read_directory(path))
+
+    def _read_directory(self, path: PathLike) -> dict[str, int]:
+        """Returns the mode of each entry by name. Symbolic links are not followed."""
         library = self._library
         entry = DirectoryEntry()
-        names = []
+        modes = {}
         with self._handle.get_use_lock():
             directory = self._handle.open_child(
                 "directory", library.seamfs_opendir, _encode_path(path)
             )
             try:
                 while directory.call(library.seamfs_readdir, ctypes.byref(entry)):
-                    names.append(os.fsdecode(entry.name))
+                    modes[os.fsdecode(entry.name)] = entry.mode
             finally:
                 library.seamfs_closedir(directory.pointer)
-        return names
+        return modes
 
     def protect(self, path: PathLike, *, write_once: bool = False) -> None:
         """Refuses to shrink, delete or replace the file, or the directory's new files.

@@ -1,7 +1,9 @@
 """The examples, and unmodified outside programs on separate mounts."""
 
+import contextlib
 import os
 import random
+import sqlite3
 import subprocess
 import sys
 
@@ -95,6 +97,56 @@ def test_nodes_write_one_segy_file(directories, tmp_path):
     )
     assert run_together([*example, "verify", paths[2]]) == ["verified 301 traces\n"]
     assert paths[2].read_bytes() == local_path.read_bytes()
+
+
+def make_python_command(source, *arguments):
+    return [sys.executable, "-c", source, *arguments]
+
+
+def test_h5py_excludes_readers_while_a_node_writes(directories):
+    source = """
+import fcntl, sys, h5py, numpy, pytest
+samples = numpy.random.default_rng(1).random((40, 1000))
+with h5py.File(sys.argv[1], "w") as file:
+    file.create_dataset("samples", data=samples, chunks=(4, 1000))
+    with pytest.raises(BlockingIOError):
+        h5py.File(sys.argv[2], "r")
+with open(sys.argv[2]) as lock:
+    fcntl.flock(lock, fcntl.LOCK_SH)  # The kernel reports the writer's close asynchronously.
+    with h5py.File(sys.argv[2], "r") as first, h5py.File(sys.argv[3], "r") as second:
+        assert (first["samples"][:] == samples).all() and (second["samples"][:] == samples).all()
+"""
+    run_together(make_python_command(source, *(path / "line.h5" for path in directories)))
+
+
+def test_nodes_write_chunks_of_one_zarr_array(directories):
+    create = "import sys, zarr; zarr.open(sys.argv[1], 'w', shape=(8, 1000), chunks=(1, 1000))"
+    write = "import sys, zarr; node = int(sys.argv[2]); zarr.open(sys.argv[1])[node::2] = node + 1"
+    read = "import sys, zarr; print(*zarr.open(sys.argv[1], 'r')[:].mean(axis=1))"
+    paths = [directory / "array.zarr" for directory in directories]
+    run_together(make_python_command(create, paths[0]))
+    run_together(*(make_python_command(write, paths[node], node) for node in (0, 1)))
+    assert run_together(make_python_command(read, paths[2]))[0].split() == ["1.0", "2.0"] * 4
+
+
+def test_nodes_update_one_sqlite_database(directories):
+    increment = """
+import sqlite3, sys
+database = sqlite3.connect(sys.argv[1], timeout=600, isolation_level=None)
+for _ in range(5):
+    database.executescript("BEGIN IMMEDIATE; UPDATE counter SET value = value + 1; COMMIT")
+"""
+    paths = [directory / "picks.db" for directory in directories]
+    with contextlib.closing(sqlite3.connect(paths[2], isolation_level=None)) as database:
+        database.execute("CREATE TABLE counter AS SELECT 0 AS value")
+        run_together(*(make_python_command(increment, path) for path in paths[:2]))
+        assert database.execute("SELECT value FROM counter").fetchall() == [(10,)]
+        database.execute("PRAGMA locking_mode=EXCLUSIVE")
+        assert database.execute("PRAGMA journal_mode=WAL").fetchall() == [("wal",)]
+        database.execute("UPDATE counter SET value = 11")
+    with contextlib.closing(sqlite3.connect(paths[0], timeout=600)) as database:
+        database.execute("PRAGMA locking_mode=EXCLUSIVE")
+        assert database.execute("SELECT value FROM counter").fetchall() == [(11,)]
 
 
 @pytest.mark.loads_library

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "manager/service/storage/metadata_store.h"
+#include "shared/common/daemon_process.h"
 #include "shared/common/durable_file.h"
 #include "shared/common/process.h"
 #include "shared/common/types.h"

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
+#include "shared/common/daemon_process.h"
 #include "shared/common/process.h"
 
 namespace seamfs {

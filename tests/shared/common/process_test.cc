@@ -1,5 +1,7 @@
 #include "shared/common/process.h"
 
+#include "shared/common/daemon_process.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>

@@ -40,6 +40,18 @@ void read_section(const std::string& path, const std::string& section, Settings&
   }
 }
 
+// A statically linked libcurl does not know where this distribution keeps the trusted certificates.
+std::string find_system_ca_bundle() {
+  for (const char* path : {"/etc/ssl/certs/ca-certificates.crt",  // Debian, Ubuntu, Arch
+                           "/etc/pki/tls/certs/ca-bundle.crt",    // RHEL, Fedora
+                           "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
+                           "/etc/ssl/ca-bundle.pem",  // SUSE
+                           "/etc/ssl/cert.pem"}) {
+    if (std::ifstream(path).is_open()) return path;
+  }
+  return "";
+}
+
 }  // namespace
 
 Result<S3Config> load_s3_config() {
@@ -51,6 +63,7 @@ Result<S3Config> load_s3_config() {
   read_section(get_variable({"AWS_CONFIG_FILE"}, directory + "config"),
                profile == "default" ? profile : "profile " + profile, settings);
   settings.emplace("region", "us-east-1");
+  settings.emplace("ca_bundle", find_system_ca_bundle());
   S3Config config{.endpoint = get_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"},
                                            settings["endpoint_url"]),
                   .region = get_variable({"AWS_REGION", "AWS_DEFAULT_REGION"}, settings["region"]),

@@ -1,0 +1,242 @@
+"""The fsspec driver, with which xarray, zarr, dask and pandas open `seamfs://` URLs."""
+
+import contextlib
+import datetime
+import errno
+import functools
+import glob
+import os
+import posixpath
+import shutil
+import stat
+import threading
+from typing import Any
+
+from fsspec import AbstractFileSystem, register_implementation
+from fsspec.spec import AbstractBufferedFile
+from fsspec.utils import stringify_path
+
+from .client import Client, PathLike
+from .file import File
+
+_DEFAULT_CLUSTER_FILE = "/etc/seamfs/client.toml"
+_COPY_BUFFER_BYTES = 4 << 20
+
+# Libraries create many file system objects, which must share a session and a cache.
+# The keys are the process ID, because a child cannot use what it inherits, and the options.
+_clients: dict[tuple[object, ...], Client] = {}
+_connect_locks: dict[tuple[object, ...], threading.Lock] = {}
+
+
+class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """`seamfs://a/b` and `seamfs:///a/b` both name /a/b. Writes create missing parents.
+
+    `cluster_file` defaults to $SEAMFS_CLUSTER_FILE, else to /etc/seamfs/client.toml. The other
+    options are those of Client.
+    """
+
+    protocol = "seamfs"
+    root_marker = "/"
+    cachable = False  # A cached instance would ignore a change of $SEAMFS_CLUSTER_FILE.
+
+    def __init__(
+        self,
+        cluster_file: PathLike | None = None,
+        *,
+        cache_bytes: int | None = None,
+        node_name: str | None = None,
+        connect_timeout: float | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(**options)
+        path = cluster_file or os.environ.get("SEAMFS_CLUSTER_FILE") or _DEFAULT_CLUSTER_FILE
+        self._cluster_file = os.path.abspath(os.fsdecode(path))
+        self._client_options: dict[str, Any] = {
+            "cache_bytes": cache_bytes,
+            "node_name": node_name,
+            "connect_timeout": connect_timeout,
+        }
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A dask worker uses the same cluster, whatever its environment and working directory."""
+        return functools.partial(type(self), self._cluster_file, **self._client_options), ()
+
+    @property
+    def client(self) -> Client:
+        """This process's connection, which stays open until the process exits."""
+        key = (os.getpid(), self._cluster_file, *self._client_options.values())
+        with _connect_locks.setdefault(key, threading.Lock()):
+            if key not in _clients:
+                try:
+                    _clients[key] = Client(self._cluster_file, **self._client_options)
+                except OSError as error:
+                    # zarr takes FileNotFoundError for a missing chunk, and returns its fill value.
+                    raise ConnectionError(f"cannot connect to SeamFS: {error}") from error
+            return _clients[key]
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        if isinstance(path, list):
+            return [cls._strip_protocol(element) for element in path]
+        return "/" + stringify_path(path).removeprefix("seamfs://").strip("/")
+
+    def info(self, path: str, **_: Any) -> dict[str, Any]:
+        path = self._strip_protocol(path)
+        status = self.client.stat(path)
+        type_names = {stat.S_IFREG: "file", stat.S_IFDIR: "directory"}
+        return {
+            "name": path,
+            "size": status.st_size,
+            "type": type_names.get(stat.S_IFMT(status.st_mode), "other"),
+            "ino": status.st_ino,
+            "mode": status.st_mode,
+            "uid": status.st_uid,
+            "gid": status.st_gid,
+            "mtime": status.st_mtime_ns / 1e9,
+        }
+
+    def modified(self, path: str) -> datetime.datetime:
+        return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.UTC)
+
+    def ls(self, path: str, detail: bool = False, **_: Any) -> list[Any]:
+        path = self._strip_protocol(path)
+        try:
+            modes = self.client._read_directory(path)
+        except NotADirectoryError:
+            information = self.info(path)
+            return [information if detail else path]
+        modes = {posixpath.join(path, name): mode for name, mode in modes.items()}
+        if not detail:
+            return list(modes)
+        entries = []
+        for entry_path, mode in modes.items():
+            if stat.S_ISLNK(mode):
+                entries.append(self._describe_link(entry_path))
+            else:
+                with contextlib.suppress(FileNotFoundError):  # Another node has removed it.
+                    entries.append(self.info(entry_path))
+        return entries
+
+    def _describe_link(self, path: str) -> dict[str, Any]:
+        """Only a link to a file has its target's type, so that walk() follows no cycle."""
+        if self.isfile(path):
+            return self.info(path) | {"islink": True}
+        return {"name": path, "size": 0, "type": "other", "islink": True}
+
+    def exists(self, path: str, **_: Any) -> bool:
+        return self._get_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._get_type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._get_type(path) == "directory"
+
+    def _get_type(self, path: str) -> str | None:
+        """Raises other errors than absence, which the base class would report as a missing file."""
+        try:
+            return str(self.info(path)["type"])
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+                raise
+            return None
+
+    def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
+        path = self._strip_protocol(path)
+        if create_parents:
+            self.makedirs(self._parent(path), exist_ok=True)
+        self.client.mkdir(path)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        if exist_ok and self.isdir(path):
+            return
+        try:
+            self.mkdir(path)
+        except FileExistsError:
+            if not exist_ok or not self.isdir(path):
+                raise
+
+    def rmdir(self, path: str) -> None:
+        self.client.rmdir(self._strip_protocol(path))
+
+    def rm_file(self, path: str) -> None:
+        self.client.unlink(self._strip_protocol(path))
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Moves files to the trash. Removes a symbolic link, and never its target."""
+        if maxdepth is not None:
+            raise NotImplementedError(f"rm() does not support {maxdepth=}")
+        for pattern in self._strip_protocol(path if isinstance(path, list) else [path]):
+            is_pattern = glob.has_magic(pattern) and not self.exists(pattern)
+            for match in reversed(self.glob(pattern)) if is_pattern else [pattern]:
+                self._remove_entry(match, recursive)
+
+    def _remove_entry(self, path: str, is_recursive: bool) -> None:
+        try:
+            self.rm_file(path)
+        except IsADirectoryError:
+            for entry_path in self.ls(path) if is_recursive else []:
+                self._remove_entry(entry_path, is_recursive)
+            self.rmdir(path)
+
+    def mv(self, path1: Any, path2: Any, **options: Any) -> None:
+        """Renames atomically, unless `path1` is a pattern or a list, or `path2` a directory."""
+        is_single = isinstance(path1, str) and isinstance(path2, str) and self.exists(path1)
+        if not is_single or path2.endswith("/") or self.isdir(path2):
+            super().mv(path1, path2, **options)
+            return
+        self.makedirs(self._parent(path2), exist_ok=True)
+        self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
+
+    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
+        if self.isdir(path1):
+            self.makedirs(path2, exist_ok=True)
+            return
+        with self._open_file(path1, "r") as source, self._open_file(path2, "c") as destination:
+            if source.stat().st_ino == destination.stat().st_ino:
+                raise shutil.SameFileError(f"{path1!r} and {path2!r} are the same file")
+            destination.truncate(0)
+            shutil.copyfileobj(source, destination, _COPY_BUFFER_BYTES)
+
+    def _open(
+        self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any
+    ) -> "File | _Reader":
+        if mode == "rb":
+            return _Reader(self, path, options.get("cache_type", "none"))
+        if not autocommit:
+            raise NotImplementedError(f"cannot write {path!r} in a transaction")
+        return self._open_file(path, mode)
+
+    def _open_file(self, path: str, mode: str) -> File:
+        path = self._strip_protocol(path)
+        try:
+            return self.client.open(path, mode)
+        except FileNotFoundError:
+            if mode.startswith("r"):
+                raise
+        self.makedirs(self._parent(path), exist_ok=True)
+        return self.client.open(path, mode)
+
+
+class _Reader(AbstractBufferedFile):  # type: ignore[misc]
+    """A file for reading that dask can pickle. It ends at the size that it had when opened."""
+
+    def __init__(self, file_system: SeamFileSystem, path: str, cache_type: str) -> None:
+        self._file = file_system._open_file(path, "r")
+        self._cache_type = cache_type
+        self.details = {"name": path, "size": self._file.stat().st_size, "type": "file"}
+        super().__init__(file_system, path, cache_type=cache_type)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Reader, (self.fs, self.path, self._cache_type), {"loc": self.loc}
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self._file.pread(max(min(end, self.size) - start, 0), start)
+
+    def close(self) -> None:
+        if hasattr(self, "fs"):  # The finalizer also runs if __init__() has failed.
+            super().close()
+            self._file.close()
+
+
+register_implementation(SeamFileSystem.protocol, SeamFileSystem, clobber=True)

@@ -1,0 +1,112 @@
+import errno
+import multiprocessing
+import os
+import pickle
+import shutil
+import subprocess
+import sys
+
+import fsspec
+import pytest
+from local_cluster import REPOSITORY, expect_errno
+from seamfs.fsspec import SeamFileSystem
+
+pytestmark = pytest.mark.loads_library
+
+
+@pytest.fixture
+def file_system(cluster):
+    """The driver's client would outlive the cluster, so this closes it."""
+    instance = fsspec.filesystem("seamfs", cluster_file=cluster.client_file)
+    yield instance
+    instance.client.close()
+    sys.modules[SeamFileSystem.__module__]._clients.clear()
+
+
+@pytest.fixture
+def root(directories):
+    """The path in the cluster of `directories`."""
+    return f"/{directories[0].name}"
+
+
+def test_xarray_zarr_and_dask_open_urls(cluster, directories, root):
+    environment = os.environ | {
+        "PYTHONPATH": f"{REPOSITORY}/python:{REPOSITORY}/tests/packages",
+        "SEAMFS_CLUSTER_FILE": str(cluster.client_file),
+    }
+    # A checkout has no entry point, so the import registers the driver.
+    script = f"import seamfs.fsspec, analyze_dataset as a; a.analyze_dataset('seamfs://{root}')"
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True)
+    assert sorted(os.listdir(directories[0])) == ["array.zarr", "line.zarr", "logs"]
+
+
+def test_reads_and_writes(file_system, directories, root):
+    path = f"{root}/a/b/file"
+    file_system.pipe(f"seamfs:/{path}", b"0123456789")
+    with file_system.open(path, "ab") as file:
+        file.write(b"ab")
+    assert (directories[0] / "a/b/file").read_bytes() == b"0123456789ab"
+    assert file_system.cat_file(path, 2, 4) == b"23"
+    assert file_system.cat_file(path, -3) == b"9ab"
+    assert file_system.cat_file(path, 10, 2**50) == b"ab"
+    assert file_system.cat_file(path, 20, 30) == b""
+    with pytest.raises(FileExistsError):
+        file_system.open(path, "xb")
+    with pytest.raises(FileNotFoundError):
+        file_system.open(f"{root}/absent/file")
+    with pytest.raises(IsADirectoryError):
+        file_system.open(root)
+    with pytest.raises(NotImplementedError):
+        file_system.open(path, "wb", autocommit=False)
+    with file_system.open(path) as file:
+        file.seek(9)
+        with pickle.loads(pickle.dumps(file)) as copy:
+            assert copy.read() == b"9ab"
+
+
+def test_lists_copies_and_moves(file_system, root):
+    file_system.pipe({f"{root}/a/one": b"1", f"{root}/a/b/two": b"22"})
+    assert file_system.ls(f"{root}/a") == [f"{root}/a/b", f"{root}/a/one"]
+    assert file_system.ls(f"{root}/a/one") == [f"{root}/a/one"]
+    assert file_system.du(root) == 3
+    file_system.copy(f"{root}/a", f"{root}/c", recursive=True)
+    inode = file_system.info(f"{root}/c/b/two")["ino"]
+    file_system.mv(f"{root}/c", f"{root}/d/e", recursive=True)
+    assert file_system.info(f"{root}/d/e/b/two")["ino"] == inode
+    with pytest.raises(shutil.SameFileError):
+        file_system.cp_file(f"{root}/a/one", f"{root}/a/./one")
+    file_system.rm(f"{root}/d/e/o*")
+    assert file_system.cat(file_system.find(root)) == {
+        f"{root}/a/b/two": b"22",
+        f"{root}/a/one": b"1",
+        f"{root}/d/e/b/two": b"22",
+    }
+
+
+def test_removal_spares_the_targets_of_links(file_system, directories, root):
+    file_system.pipe({f"{root}/kept/file": b"1", f"{root}/removed/[a]": b"2"})
+    (directories[0] / "link").symlink_to("kept")
+    (directories[0] / "removed/link").symlink_to("../kept")
+    (directories[0] / "removed/cycle").symlink_to("cycle")
+    assert len(file_system.find(f"{root}/removed")) == 3
+    with expect_errno(errno.ENOTEMPTY):
+        file_system.rm(f"{root}/removed")
+    file_system.rm([f"{root}/link", f"{root}/removed"], recursive=True)
+    assert file_system.find(root) == [f"{root}/kept/file"]
+
+
+def test_forked_child_connects_by_itself(file_system, root):
+    file_system.pipe(f"{root}/parent", b"1")
+    child = multiprocessing.get_context("fork").Process(
+        target=file_system.cp_file, args=(f"{root}/parent", f"{root}/child")
+    )
+    child.start()
+    child.join()
+    assert (child.exitcode, file_system.cat(f"{root}/child")) == (0, b"1")
+
+
+def test_missing_cluster_file_is_not_a_missing_file(tmp_path):
+    file_system = SeamFileSystem(tmp_path / "absent.toml")
+    for function in (file_system.exists, file_system.cat_file):
+        with pytest.raises(ConnectionError, match="absent.toml"):
+            function("/file")
