@@ -82,6 +82,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Two sockets for each server, and reports only to used groups](decisions/shared-sockets.md)
 - [Servers verify a file's layout](decisions/signed-layouts.md)
 - [Detecting slow targets](decisions/slow-targets.md)
+- [Small writes: combined at the primary, and converted behind the writers](decisions/small-writes.md)
 - [A ledger for each disk's space](decisions/space-ledger.md)
 - [One commit for each stripe](decisions/spans.md)
 - [Copies must keep missing records as holes](decisions/sparse-copies.md)

@@ -88,3 +88,9 @@ seamfs_add_rule_test(L7.unlisted scenario_test
                      ReportFallbackTest.ClientReportsToAPrimaryThatGetsNoListOfOpenFiles)
 seamfs_add_rule_test(R1.fourth_member scenario_test
                      StopModes/DoubleFailureTest.LossOfTwoMembersStallsForLessThanTwoSecondsAndAwaitsNoCopy/0)
+seamfs_add_rule_test(S6.narrow scenario_test SmallWriteTest.NarrowStripesAreMerged)
+seamfs_add_rule_test(S6.scan scenario_test SmallWriteTest.NewPrimaryConvertsTheBytesOfItsPredecessor)
+seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareStripes)
+seamfs_add_rule_test(S12.timeout scenario_test
+                     SmallWriteTest.CombinedFlushesGoInlineIfTheirStripeStalls)
+seamfs_add_rule_test(S12.write_once scenario_test SmallWriteTest.WriteOnceFileIsCombinedAndConverted)

@@ -160,8 +160,11 @@ TEST(BandTest, SurveyGetsColumnsWithoutManagersAndWithoutWaiting) {
     ScriptedFile writer(scenario.cluster, 0, "survey");
     for (size_t index = 0; index < kManagerCount; ++index) scenario.cluster.stop_manager(index);
     const uint64_t wait_count = get_wait_count();
-    for (uint64_t row = 0; row < 256; row += 4)
+    for (uint64_t row = 0; row < 256; row += 4) {
       ASSERT_OK(scenario.save_rows(writer, {row, row + 4}));
+      // Four records at 15 MB/s. The shortest lookahead, 14 rows, must outlast five round trips.
+      scenario.cluster.run_for(12ms);
+    }
     EXPECT_EQ(get_wait_count() == wait_count, has_rule);
 
     const FileLayout layout = scenario.cluster.get_layout(writer.get_inode());

@@ -645,7 +645,7 @@ TEST_P(StripeIntegrityTest, ConversionOfInlineBytesPreservesAnOverwrite) {
   select_rule("S6.version");
   constexpr ByteRange kRange{0, 800};
   start_cluster(6, /*batch_count=*/0);
-  const HoldId hold = hold_requests(wire::FragmentRequest::kReplace);
+  const HoldId hold = hold_requests(wire::FragmentRequest::kPut);
   ASSERT_OK(save_range(*file, kRange));
   ASSERT_OK(save_range(*file, {kRange.end, 2 * kRange.end}));
   ASSERT_TRUE(

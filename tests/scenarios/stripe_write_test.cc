@@ -281,7 +281,9 @@ TEST(StripeWriteTest, VerySlowHolderDelaysNoFsyncByTwoSeconds) {
 
 TEST(StripeWriteTest, RecordsOfAHotGroupTravelAsStripes) {
   const auto measure_duration = [] {
-    WriteScenario scenario(20, 24, 10'000'000);
+    WriteScenario scenario(20, 24);
+    const TargetId primary = scenario.files[0].get_group(0).primary();
+    scenario.cluster.get_fabric().set_link_rates(get_server_name(primary), 10'000'000, 10'000'000);
     Duration duration{};
     for (int round = 0; round < 16; ++round) duration += scenario.save_concurrently(kRecordBytes);
     EXPECT_TRUE(

@@ -22,6 +22,8 @@ struct FragmentContext {
   // Executes a Close or a Replace. The callback runs later, unless the result is an error.
   std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<wire::FragmentResponse>)>
       start_reference_request;
+  // See ReferenceService::submit_conversion().
+  std::function<Status(Mutation, Revision, Callback<void>)> submit_conversion;
   CollectionOptions collection;
   // Until then, stripes in progress may be older than the collector's grace time.
   TimePoint overload_end_time = TimePoint::min();

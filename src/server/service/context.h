@@ -12,6 +12,11 @@
 #include "server/service/manager_session.h"
 #include "shared/common/callback_scope.h"
 
+namespace seamfs::fragments {
+class GroupStripeWriter;
+class InlineConverter;
+}  // namespace seamfs::fragments
+
 namespace seamfs::server {
 
 // The parts of a target that its groups share.
@@ -27,7 +32,10 @@ struct ServerContext {
   const ServerOptions& options;
   wire::TargetStatistics& counters;
   RepeatChecker& repeat_checker;
-  std::function<void(const Mutation&)> observe_write;  // Before a client's write is submitted.
+  fragments::GroupStripeWriter& stripe_writer;
+  fragments::InlineConverter& converter;
+  // Before a write that may replace references is submitted.
+  std::function<void(const Mutation&)> observe_write;
   std::set<GroupId> led_groups{};
   // Inodes share entries. A collision costs a client at most a repeated size query.
   std::array<Revision, 256> thaw_revisions{};

@@ -25,6 +25,8 @@ struct ServerOptions {
   Duration callback_timeout = std::chrono::seconds(10);
   FailureTimeouts failure_timeouts;
   TailLimits tail_limits;
+  // The smallest batch of flushes that becomes a stripe (S12). 0: derived from the set's minimum.
+  uint64_t min_combined_bytes = 0;
   CollectionOptions collection;
 };
 

@@ -41,6 +41,17 @@ Status Primary::start_reference_request(const wire::FragmentRequest& request, Ex
                                                        std::move(callback));
 }
 
+Status Primary::submit_conversion(Mutation mutation, Revision stripe_revision,
+                                  Callback<void> callback) {
+  const auto group = groups_.find(mutation.group);
+  if (group == groups_.end()) {
+    return make_error(EAGAIN, "target {} is not the primary of group {}", server_.target,
+                      mutation.group);
+  }
+  return group->second->get_references().submit_conversion(std::move(mutation), stripe_revision,
+                                                           std::move(callback));
+}
+
 void Primary::handle_disconnect(ConnectionId connection) {
   for (const auto& [id, group] : groups_) group->handle_disconnect(connection);
 }

@@ -18,6 +18,8 @@ class Primary {
   // As ReferenceService::start_request().
   Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
                                  Callback<wire::FragmentResponse> callback);
+  // As ReferenceService::submit_conversion().
+  Status submit_conversion(Mutation mutation, Revision stripe_revision, Callback<void> callback);
   void handle_disconnect(ConnectionId connection);
   void handle_map_change(const MapChange& change);
   void handle_group_serving(GroupId group);

@@ -1,5 +1,6 @@
 #include "server/service/primary_group.h"
 
+#include "server/fragments/maintenance/inline_converter.h"
 #include "server/service/files/write_once.h"
 #include "server/service/leases/lease_reclaim.h"
 #include "shared/common/test_hooks.h"
@@ -105,6 +106,7 @@ void PrimaryGroup::check_timeouts(BlockingSessions& blocking_sessions) {
   callbacks_.check_timeouts(blocking_sessions);
   locks_.check_timeouts(blocking_sessions);
   truncations_.repeat_progress();
+  combiner_.erase_idle_files();
   process_waiters();
 }
 
@@ -256,7 +258,13 @@ void PrimaryGroup::renew_session(const Request& request) {
   }
 }
 
+void PrimaryGroup::resume_flush(Request request) {
+  queue_.push_back(std::move(request));
+  schedule_advance();
+}
+
 void PrimaryGroup::submit_flush(Request request) {
+  if (combiner_.try_revert_closed_stripe(request)) return;
   const SessionId session = request.get_session();
   const InodeId inode = request.get_inode();
   const FileLayout layout = decode_layout(request.message.layout());
@@ -304,6 +312,7 @@ void PrimaryGroup::submit_flush(Request request) {
   const Status recorded =
       server.manager.record_creation_revision(request.message.layout().creation_revision());
   if (!recorded) return request.fail(recorded.error());
+  if (combiner_.try_combine(request)) return;
 
   // No write of a write-once file can be ordered before the one whose bytes it has.
   std::vector<Request> overwritten;
@@ -320,6 +329,7 @@ void PrimaryGroup::submit_flush(Request request) {
                     .space_account = space_.select_account(request)};
   mutation.writers.assign(mutation.extents.size(),
                           stamp_writer(session, server.manager.get_write_stamp()));
+  server.converter.record_write(mutation, request.message.flush().stripe_bytes());
   auto finish = [&server = server, request = std::move(request), byte_count,
                  overwritten = std::move(overwritten),
                  start_time = server.runtime.get_time()](const Status& status) mutable {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "server/service/files/band_service.h"
+#include "server/service/files/flush_combiner.h"
 #include "server/service/files/read_service.h"
 #include "server/service/files/reference_service.h"
 #include "server/service/files/space_service.h"
@@ -59,6 +60,7 @@ class PrimaryGroup final : public GroupContext {
   bool load_index(const Request& request);
   void renew_session(const Request& request);
   void submit_flush(Request request);
+  void resume_flush(Request request);
   void drop_leases(SessionId session);
   void end_session(SessionId session);
   void stop_awaiting_report(SessionId session);
@@ -72,6 +74,7 @@ class PrimaryGroup final : public GroupContext {
   GracePeriod grace_period_;
   ReferenceService references_{*this};
   SpaceService space_{*this};
+  FlushCombiner combiner_{*this, references_, std::bind_front(&PrimaryGroup::resume_flush, this)};
   BandService bands_{*this, std::bind_front(&PrimaryGroup::handle_request, this)};
   FlushRounds size_flush_rounds_{*this, callbacks_, /*skips_refused_bytes=*/true};
   std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).

@@ -164,8 +164,10 @@ void Request::respond_lazily(wire::DataResponse response) const {
 }
 
 void Request::acknowledge_flush() {
-  if (std::exchange(sibling_charge, {}).get_total() == 1) return respond();
-  respond_lazily({});
+  wire::DataResponse response;
+  response.set_batch_delay_us(batch_delay_us);
+  if (std::exchange(sibling_charge, {}).get_total() == 1) return respond(std::move(response));
+  respond_lazily(std::move(response));
 }
 
 void Request::fail(const Error& error) const {

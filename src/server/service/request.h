@@ -18,6 +18,10 @@ struct Request {
   // Of a queued lease request: a session whose bytes in `needed` are all newer than the request.
   SessionId overwriting_session = 0;
   bool has_awaited_space = false;  // Of a flush. See SpaceService.
+  // Of a flush. See FlushCombiner.
+  bool has_passed_combiner = false;
+  uint32_t batch_delay_us = 0;
+  ExtentList combined_extents;  // The bytes that the references in `extents` have replaced.
 
   [[nodiscard]] SessionId get_session() const { return connection->get_session(); }
   [[nodiscard]] InodeId get_inode() const { return message.inode(); }

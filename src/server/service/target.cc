@@ -68,11 +68,12 @@ Status Target::start_serving() {
           std::bind_front(&SessionContacts::record_relayed_contacts, &clients_.get_contacts()),
   });
   repeat_checker_.emplace(runtime_, network_, *replicator_, manager_.get_map());
-  primary_.emplace(ServerContext{
-      id_, runtime_, store_, ledger_, *replicator_, manager_, manager_.get_map(), clients_,
-      options_, counters_, *repeat_checker_, [this](const Mutation& mutation) {
-        fragments_.get_maintenance().get_crop_reporter().record_write(mutation);
-      }});
+  primary_.emplace(
+      ServerContext{id_, runtime_, store_, ledger_, *replicator_, manager_, manager_.get_map(),
+                    clients_, options_, counters_, *repeat_checker_, fragments_.get_flush_writer(),
+                    fragments_.get_maintenance().get_converter(), [this](const Mutation& mutation) {
+                      fragments_.get_maintenance().get_crop_reporter().record_write(mutation);
+                    }});
   manager_.start();
   return {};
 }

@@ -47,6 +47,9 @@ class Target final : private ConnectionHandler,
                                  Callback<wire::FragmentResponse> callback) {
     return primary_->start_reference_request(request, std::move(extents), std::move(callback));
   }
+  Status submit_conversion(Mutation mutation, Revision stripe_revision, Callback<void> callback) {
+    return primary_->submit_conversion(std::move(mutation), stripe_revision, std::move(callback));
+  }
   void handle_saved_tombstones(const RangeSet& files) override;
   void handle_first_tombstones(FileStateTable files) override;
   void schedule_repeated_deletion();
@@ -91,7 +94,8 @@ class Target final : private ConnectionHandler,
       {id_, runtime_, network_, store_, manager_.get_map(), counters_,
        std::bind_front(&Target::verify_client_put, this),
        std::bind_front(&Target::send_to_manager, this),
-       std::bind_front(&Target::start_reference_request, this), options_.collection},
+       std::bind_front(&Target::start_reference_request, this),
+       std::bind_front(&Target::submit_conversion, this), options_.collection},
       ledger_,
       options_.max_pending_bytes / 2};
   fragments::StripeLocator stripe_locator_{runtime_, network_, manager_.get_map()};

@@ -160,4 +160,14 @@ ExtentList list_references(const wire::StripeManifest& manifest, StripeSetId set
   return references;
 }
 
+void append_references(const ExtentList& references, const ExtentList& extents,
+                       ExtentList& output) {
+  for (const Extent& extent : extents) {
+    for (auto part = std::ranges::lower_bound(references, extent.offset, {}, &Extent::offset);
+         part != references.end() && part->offset < extent.get_range().end; ++part) {
+      output.push_back(*part);
+    }
+  }
+}
+
 }  // namespace seamfs::stripe

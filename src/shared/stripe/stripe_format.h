@@ -8,6 +8,9 @@ namespace seamfs::stripe {
 
 // Keeps the manifest within one extent.
 inline constexpr size_t kMaxStripeExtentCount = 2048;
+// For each `min_stripe_bytes`. Every fragment lists every extent, which costs more than coding
+// saves for very small ones.
+inline constexpr uint64_t kMaxExtentsPerMinStripe = 256;
 // Fits into two data fragments.
 inline constexpr uint64_t kMaxStripeBytes = 2 * kMaxFragmentBytes;
 inline constexpr ByteRange kManifestRange{kManifestPosition, kChunkBytes};
@@ -47,6 +50,9 @@ Result<wire::StripeManifest> parse_manifest(const Buffer& bytes);
 
 // Returns a reference to each extent of the stripe, ascending. Their holders are not set.
 ExtentList list_references(const wire::StripeManifest& manifest, StripeSetId set, StripeId stripe);
+
+// Appends those of a stripe's ascending `references` that refer to the bytes of `extents`.
+void append_references(const ExtentList& references, const ExtentList& extents, ExtentList& output);
 
 // Extends `reference` to the end of `later_part`, a reference to the same stored extent.
 inline void extend_reference(Extent& reference, const Extent& later_part) {

@@ -107,7 +107,7 @@ std::optional<Placement> StripeWriter::select_placement(const Write& write) {
 void StripeWriter::start_attempt(Write& write, std::optional<Placement> placement) {
   end_attempt(write);
   write.timer.cancel();
-  if (!placement || write.session > UINT32_MAX || last_sequence_ + 1 >= UINT32_MAX) {
+  if (!placement || write.session > UINT32_MAX || *last_sequence_ + 1 >= UINT32_MAX) {
     write.timer.start({}, [this, &write] {
       fail_write(write, {ENODEV, "no stripe set has enough usable failure domains"});
     });
@@ -127,7 +127,7 @@ void StripeWriter::start_attempt(Write& write, std::optional<Placement> placemen
   const uint32_t data_count = std::clamp<uint64_t>(count_bytes(write.extents) / min_fragment_bytes,
                                                    1, placement->max_data_count);
   Attempt& attempt = write.attempt;
-  attempt.stripe = write.session << 32 | ++last_sequence_;
+  attempt.stripe = write.session << 32 | ++*last_sequence_;
   attempt.encoded =
       encode_stripe(write.extents, data_count, placement->parity_count, std::move(manifest));
   attempt.placement = *std::move(placement);
@@ -178,6 +178,7 @@ void StripeWriter::send_fragment(Write& write, uint32_t index) {
   encode_layout(write.layout, put.mutable_layout());
   put.set_session_revision(session_revision_);
   put.set_session_signature(session_signature_);
+  put.set_has_new_bytes(has_new_bytes_);
   BufferList payload;
   encode_extents(attempt.encoded.fragments[index], put.mutable_extents(), payload);
   auto handle_reply = [this, id = write.id, stripe = attempt.stripe, index, target,

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "shared/cluster/file_layout.h"
 #include "shared/stripe/fragment_client.h"
@@ -34,7 +35,14 @@ class StripeWriter {
  public:
   StripeWriter(Runtime& runtime, FragmentClient& client, const ClusterMap& map,
                SpacePolicy space_policy = SpacePolicy::kKeepReserve)
-      : runtime_(runtime), client_(client), map_(map), selector_(runtime, map, space_policy) {}
+      : runtime_(runtime),
+        client_(client),
+        map_(map),
+        selector_(runtime, map, space_policy),
+        has_new_bytes_(space_policy == SpacePolicy::kKeepReserve) {}
+
+  // Lets both writers use the same sessions. To be called before the first write.
+  void share_stripe_ids(const StripeWriter& other) { last_sequence_ = other.last_sequence_; }
 
   // A client's fragments of a write-once file need these values of its SessionGrant (M14).
   void set_session_proof(Revision creation_revision, uint64_t signature) {
@@ -119,11 +127,12 @@ class StripeWriter {
   FragmentClient& client_;
   const ClusterMap& map_;
   MemberSelector selector_;
+  const bool has_new_bytes_;
   std::map<uint64_t, Write> writes_;
   uint64_t last_write_id_ = 0;
-  uint64_t last_sequence_ = 0;
   Revision session_revision_ = 0;
   uint64_t session_signature_ = 0;
+  std::shared_ptr<uint64_t> last_sequence_ = std::make_shared<uint64_t>();
   std::deque<uint64_t> waiting_writes_;  // Those of `writes_` that have not started.
   double window_ = 4;                    // The number of writes that may be in flight.
   size_t completing_count_ = 0;          // Those of `writes_` that are acknowledged.

@@ -45,6 +45,14 @@ TEST_F(HotGroupDetectorTest, HotGroupGetsNoInlineBatchUntilItsQueueIsEmpty) {
   EXPECT_LE(count_stripes(100, 7ms, 5ms), 3);
 }
 
+TEST(HotGroupDetectorInlineTest, WaitForABatchCausesNoStripe) {
+  HotGroupDetector detector;
+  for (int index = 0; index < 20; ++index) detector.record_inline_latency(55ms, 45ms);
+  EXPECT_FALSE(detector.choose_stripe({}));
+  for (int index = 0; index < 20; ++index) detector.record_inline_latency(55ms, 1ms);
+  EXPECT_TRUE(detector.choose_stripe({}));
+}
+
 TEST_F(HotGroupDetectorTest, SlowFirstStripeDelaysTheDetectionByOneProbe) {
   EXPECT_EQ(count_stripes(3, 30ms, 60ms), 1);
   EXPECT_GE(count_stripes(20, 30ms, 5ms), 17);

@@ -102,6 +102,8 @@ void draw_stripe_options(Random& random, ClusterOptions& options) {
   options.server.collection.grace_time = random.choose_value<Duration>({0ms, 30ms, 500ms});
   options.server.collection.conversion_delay = random.choose_value<Duration>({0s, 1s, 30s});
   options.server.collection.check_interval = random.choose_value<Duration>({10ms, 40ms});
+  // A few clients seldom reach the default.
+  options.server.min_combined_bytes = options.seed % 3 == 0 ? 0 : 1;
 }
 
 void draw_rack_options(Random& random, ClusterOptions& options) {

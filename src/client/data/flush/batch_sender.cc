@@ -10,8 +10,6 @@ namespace {
 
 // After this many closed stripes the bytes go inline, which no failover can refuse.
 constexpr int kMaxStripeCount = 3;
-// Every fragment lists every extent, which costs more than coding saves for very small ones.
-constexpr uint64_t kMaxExtentsPerMinStripe = 256;
 // Below this, the bytes cost a group little more than their reference does.
 constexpr uint64_t kMinHotStripeBytes = 16 * kKiB;
 // Below this, a stripe with its manifests and references takes as much space as replicas.
@@ -40,12 +38,7 @@ ExtentList select_references(const ExtentList& references, const std::vector<Chu
   ExtentList selected;
   selected.reserve(references.size());
   for (const ChunkFlush& flush : flushes) {
-    for (const Extent& extent : flush.extents) {
-      for (auto part = std::ranges::lower_bound(references, extent.offset, {}, &Extent::offset);
-           part != references.end() && part->offset < extent.get_range().end; ++part) {
-        selected.push_back(*part);
-      }
-    }
+    stripe::append_references(references, flush.extents, selected);
   }
   std::ranges::sort(selected, {}, &Extent::offset);
   return selected;
@@ -159,7 +152,7 @@ void BatchSender::send_stripe(const FileLayout& layout, Flushes flushes) {
   if ((!min_bytes && has_inline_space) || extents.size() > stripe::kMaxStripeExtentCount) {
     return send_inline(layout, std::move(flushes));
   }
-  const uint64_t unit_count = divide_rounding_up(extents.size(), kMaxExtentsPerMinStripe);
+  const uint64_t unit_count = divide_rounding_up(extents.size(), stripe::kMaxExtentsPerMinStripe);
   const bool is_small = byte_count < min_bytes.value_or(0) * unit_count;
   const uint64_t offset = extents.front().offset;
   const bool may_bypass_group =
@@ -204,6 +197,10 @@ void BatchSender::commit_references(const FileLayout& layout, Flushes flushes,
   for (const Extent& extent : references)
     encode_band(layout, extent.offset, request.mutable_layout());
   request.mutable_flush()->set_stripe_revision(written.revision);
+  // A stripe for a full group is wide whatever its size.
+  if (!flushes.front().is_group_full) {
+    request.mutable_flush()->set_stripe_bytes(count_bytes(written.references));
+  }
   request.mutable_flush()->set_write_time_ns(
       std::ranges::max_element(flushes, {}, &ChunkFlush::write_time_ns)->write_time_ns);
   if (has_several_chunks(references)) {
@@ -248,7 +245,9 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
     encode_extents(flush.extents, request.mutable_flush()->mutable_extents(), payload);
     auto handle_reply = [this, layout, flush = std::move(flush),
                          start_time = runtime_.get_time()](const Result<Reply>& reply) mutable {
-      hot_groups_.record_commit_latency(runtime_.get_time() - start_time);
+      hot_groups_.record_inline_latency(
+          runtime_.get_time() - start_time,
+          std::chrono::microseconds(reply ? reply->response->batch_delay_us() : 0));
       if (reply) return flush.callback({});
       if (reply.error().code != ENOSPC || std::exchange(flush.is_group_full, true) ||
           session_.get_map().stripe_sets.empty()) {

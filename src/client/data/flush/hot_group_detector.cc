@@ -20,6 +20,12 @@ void HotGroupDetector::record_commit_latency(Duration latency) {
   commit_latency_ += (latency - commit_latency_) / kMeanSampleCount;
 }
 
+void HotGroupDetector::record_inline_latency(Duration latency, Duration batch_delay) {
+  // The wait shows no load, and the primary's own stripe takes about as long as the commit.
+  record_commit_latency(batch_delay > Duration{} ? std::max(latency - batch_delay, Duration{}) / 2
+                                                 : latency);
+}
+
 void HotGroupDetector::record_small_stripe_latency(Duration latency) {
   // A probe replaces the mean, whose samples are old.
   stripe_latency_ += (latency - stripe_latency_) / (is_hot_ ? kMeanSampleCount : 1);

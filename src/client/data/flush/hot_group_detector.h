@@ -8,8 +8,10 @@ namespace seamfs::client {
 // as stripes too, which spares the groups their bytes (S10).
 class HotGroupDetector {
  public:
-  // Of an inline flush, or of the references of a stripe. Both wait in the same queues.
+  // Of the references of a stripe.
   void record_commit_latency(Duration latency);
+  // Of an inline flush, which waits in the same queues. `batch_delay` is from its response (S12).
+  void record_inline_latency(Duration latency, Duration batch_delay);
   void record_small_stripe_latency(Duration latency);
   // While commits are slow, some batches are stripes in any case, so that both paths are measured.
   [[nodiscard]] bool choose_stripe(TimePoint now);

@@ -11,7 +11,7 @@ struct CollectionOptions {
   Duration grace_time = std::chrono::seconds(3);
   // Between two checks in a set in which no garbage is found.
   Duration check_interval = std::chrono::milliseconds(100);
-  // From the last write of a file until its inline bytes become stripes.
+  // From a write until its inline bytes or its narrow stripe become part of a wide stripe.
   Duration conversion_delay = std::chrono::seconds(30);
 };
 

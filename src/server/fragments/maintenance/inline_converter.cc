@@ -4,151 +4,203 @@
 
 #include "shared/common/test_hooks.h"
 #include "shared/placement/evidence.h"
+#include "shared/protocol/packed_references.h"
 
 namespace seamfs::fragments {
 namespace {
 
-constexpr size_t kMaxStepFileCount = 256;
-constexpr size_t kMaxStepChunkCount = 64;
-constexpr size_t kMaxStepRangeCount = 2048;
-constexpr Duration kPausePerStep = std::chrono::seconds(1);  // Between two passes.
-constexpr uint64_t kMinMeanExtentBytes = 512;                // A reference takes space too.
+constexpr size_t kMaxRunningCount = 4;
+constexpr uint64_t kMinMeanExtentBytes = 512;  // A reference takes space too.
+// A stripe is merged if it takes this many times the space of a wide one.
+constexpr double kMaxSizeRatio = 1.08;
+constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(200);
+constexpr ByteRange kAllChunkIndexes{0, get_chunk_index(kMaxFileBytes)};
+
+uint64_t count_source_bytes(const SourceExtents& sources) {
+  uint64_t byte_count = 0;
+  for (const SourceExtent& source : sources) byte_count += source.range.size();
+  return byte_count;
+}
+
+void add_range(ByteRange range, bool is_reference, ConversionCandidates& candidates) {
+  const uint64_t index = get_chunk_index(range.begin);
+  candidates.chunk_indexes.insert({index, index + 1});
+  if (is_reference) candidates.narrow_ranges.insert(range);
+}
 
 }  // namespace
 
-void InlineConverter::run_periodic_work() {
-  const TimePoint now = context_.runtime.get_time();
-  if (is_busy_ || now < next_pass_time_) return;
-  const wire::StripeSet* set = find_writable_set();
-  if (set == nullptr) return;
-  if (cursor_.inode == 0) select_group();
-  if (cursor_.group >= context_.map.groups.size()) {
-    cursor_ = {};
-    next_pass_time_ = now + (std::exchange(step_count_, 0) + 1) * kPausePerStep;
+InlineConverter::InlineConverter(const FragmentContext& context, ReferenceClient& references)
+    : context_(context),
+      reader_(references.get_reader()),
+      writer_(context, references.get_writer(), stripe::SpacePolicy::kUseReserve) {}
+
+void InlineConverter::record_write(const Mutation& mutation, uint64_t stripe_bytes) {
+  if (context_.map.stripe_sets.empty()) return;
+  const bool is_reference = mutation.extents.front().is_reference();
+  if (is_reference &&
+      (stripe_bytes == 0 || stripe_bytes >= sizes_.narrow_bytes || !SEAMFS_RULE("S6.narrow"))) {
     return;
   }
-  is_busy_ = true;
-  ++step_count_;
-  const uint64_t min_bytes = set->min_stripe_bytes();
-  const int64_t max_time_ns = context_.runtime.get_wall_time_ns() -
-                              context_.collection.conversion_delay / std::chrono::nanoseconds(1);
-  context_.store.load_index([=, this] { std::ignore = query_step(min_bytes, max_time_ns); },
-                            [=, this] {
-                              ScanStep step = query_step(min_bytes, max_time_ns);
-                              if (step.has_busy_file) scanned_versions_.erase(cursor_.group);
-                              cursor_ = step.next_chunk;
-                              queue_ = std::move(step.chunks);
-                              convert_next_chunk();
-                            });
+  const Version version = context_.store.get_group_version(mutation.group);
+  ConversionCandidates candidates{.max_version = {version.epoch, version.sequence + 1}};
+  for (const Extent& extent : mutation.extents) {
+    add_range(extent.get_range(), is_reference, candidates);
+  }
+  add_candidates({mutation.group, mutation.inode}, candidates);
 }
 
-const wire::StripeSet* InlineConverter::find_writable_set() const {
-  const wire::StripeSet* writable_set = nullptr;
+void InlineConverter::add_candidates(GroupFile file, const ConversionCandidates& candidates) {
+  if (queue_.add_delayed(file, candidates, context_.runtime.get_time())) return;
+  scan_.request_scan(file.group, candidates.max_version);
+}
+
+void InlineConverter::retry_later(GroupFile file, const SourceExtents& sources) {
+  if (sources.empty()) return;
+  ConversionCandidates candidates;
+  for (const SourceExtent& source : sources) {
+    add_range(source.range, source.is_reference, candidates);
+    candidates.max_version = std::max(candidates.max_version, source.version);
+  }
+  add_candidates(file, candidates);
+}
+
+void InlineConverter::handle_map_change() {
+  writer_.handle_map_change();
+  has_map_changed_ = true;
+}
+
+void InlineConverter::run_periodic_work() {
+  if (std::exchange(has_map_changed_, false)) {
+    update_sizes();
+    scan_.handle_map_change();
+  }
+  queue_.advance_time(context_.runtime.get_time());
+  if (has_writable_set_ && !queue_.has_ready_file()) scan_.start_step(sizes_.min_bytes);
+  select_next_file();
+}
+
+void InlineConverter::update_sizes() {
+  has_writable_set_ = false;
+  bool awaits_repair = false;
   for (const auto& [id, set] : context_.map.stripe_sets) {
-    if (set.repaired_epoch() != set.epoch()) return nullptr;
+    awaits_repair |= set.repaired_epoch() != set.epoch();
     if (context_.get_cleaner_session(id, set.epoch()) == 0) continue;
     const MemberTable members(context_.map, set);
-    if (members.absent_domain_count == 0 && members.max_data_count >= stripe::kMinDataCount &&
-        members.max_data_count + set.parity_count() < kReplicaCount * members.max_data_count) {
-      writable_set = &set;
+    const uint32_t data_count = members.max_data_count;
+    if (members.absent_domain_count > 0 || data_count < stripe::kMinDataCount ||
+        data_count + set.parity_count() >= kReplicaCount * data_count) {
+      continue;
     }
+    has_writable_set_ = true;
+    const auto get_size_ratio = [&set](double count) { return 1 + set.parity_count() / count; };
+    uint32_t min_data_count = 1;
+    while (get_size_ratio(min_data_count) > kMaxSizeRatio * get_size_ratio(data_count)) {
+      ++min_data_count;
+    }
+    const uint64_t fragment_bytes = members.min_fragment_bytes;
+    sizes_ = {
+        .min_bytes = set.min_stripe_bytes(),
+        .narrow_bytes = min_data_count * fragment_bytes,
+        .wide_bytes = std::max<uint64_t>(data_count * fragment_bytes, set.min_stripe_bytes())};
   }
-  return writable_set;
+  has_writable_set_ &= !awaits_repair;
 }
 
-void InlineConverter::select_group() {
-  for (; cursor_.group < context_.map.groups.size(); ++cursor_.group) {
-    if (context_.map.groups.at(cursor_.group).primary() != context_.target) continue;
-    const Version version = context_.store.get_group_version(cursor_.group);
-    if (std::exchange(scanned_versions_[cursor_.group], version) != version) return;
+void InlineConverter::select_next_file() {
+  while (!is_selecting_ && running_count_ < kMaxRunningCount && queue_.has_ready_file() &&
+         has_writable_set_ && writer_.is_available() &&
+         context_.runtime.get_time() >= resume_time_) {
+    const GroupFile file = queue_.take_ready_file();
+    if (context_.map.groups.at(file.group).primary() != context_.target ||
+        context_.map.is_deleted(file.inode)) {
+      queue_.erase_due(file, kAllChunkIndexes);
+      continue;
+    }
+    is_selecting_ = true;
+    context_.store.load_index([this, file] { std::ignore = query_selection(file); },
+                              [this, file] {
+                                convert_selection(file, query_selection(file));
+                                is_selecting_ = false;
+                                select_next_file();
+                              });
   }
 }
 
-InlineConverter::ScanStep InlineConverter::query_step(uint64_t min_bytes,
-                                                      int64_t max_time_ns) const {
+InlineConverter::Selection InlineConverter::query_selection(GroupFile file) const {
+  const ConversionCandidates& candidates = queue_.get_due(file);
+  Selection selection;
+  size_t examined_count = 0;
+  for (auto indexes = candidates.chunk_indexes.find_first(kAllChunkIndexes); indexes;
+       indexes = candidates.chunk_indexes.find_first({indexes->begin + 1, kAllChunkIndexes.end})) {
+    const ChunkId chunk{file.group, file.inode, indexes->begin};
+    if (converting_chunks_.contains(chunk)) continue;
+    selection.is_full = selection.chunk_indexes.size() == kMaxChunksPerMutation ||
+                        examined_count > stripe::kMaxStripeExtentCount;
+    if (selection.is_full) break;
+    const SourceExtents sources = query_sources(chunk, candidates, examined_count);
+    const uint64_t byte_count = selection.byte_count + count_source_bytes(sources);
+    selection.is_full = byte_count > stripe::kMaxStripeBytes ||
+                        selection.sources.size() + sources.size() > stripe::kMaxStripeExtentCount;
+    if (selection.is_full) break;
+    selection.sources.insert(selection.sources.end(), sources.begin(), sources.end());
+    selection.byte_count = byte_count;
+    selection.chunk_indexes.push_back(chunk.index);
+  }
+  return selection;
+}
+
+SourceExtents InlineConverter::query_sources(ChunkId chunk, const ConversionCandidates& candidates,
+                                             size_t& examined_count) const {
   Store& store = context_.store;
-  const GroupId group = cursor_.group;
-  ScanStep step{.next_chunk = {group + 1}};
-  size_t remaining_count = kMaxStepChunkCount;
-  size_t range_count = 0;
-  const auto files = store.list_files(group, cursor_.inode, kMaxStepFileCount);
-  for (const FileState& file : files) {
-    if (is_band_table(file.inode) || std::min(file.stored_bytes, file.data_end) < min_bytes)
-      continue;
-    if (file.modification_time_ns > max_time_ns) {
-      step.has_busy_file = true;
-      continue;
-    }
-    const ChunkId first{group, file.inode, file.inode == cursor_.inode ? cursor_.index : 0};
-    for (const ChunkInfo& info : store.list_chunks(first, remaining_count)) {
-      const ChunkId chunk{group, file.inode, info.index};
-      const auto ranges =
-          store.list_written_ranges(chunk, chunk.get_range(), stripe::kMaxStripeExtentCount + 1);
-      if (has_inline_bytes(chunk, ranges, min_bytes)) step.chunks.push_back(chunk);
-      range_count += ranges.size();
-      if (--remaining_count > 0 && range_count < kMaxStepRangeCount) continue;
-      step.next_chunk = {group, file.inode, info.index + 1};
-      return step;
+  store.prefetch_chunk(chunk, {});
+  const std::vector<WrittenRange> extents =
+      store.list_written_ranges(chunk, chunk.get_range(), stripe::kMaxStripeExtentCount + 1);
+  examined_count += extents.size();
+  if (extents.size() > stripe::kMaxStripeExtentCount) return {};
+  const ExtentList references = store.list_references(chunk, chunk.get_range()).extents;
+  SourceExtents sources;
+  for (const WrittenRange& extent : extents) {
+    const bool is_reference =
+        std::ranges::binary_search(references, extent.range.begin, {}, &Extent::offset);
+    if (extent.version <= candidates.max_version && !is_unverified(extent.version) &&
+        (!is_reference || candidates.narrow_ranges.contains(extent.range))) {
+      sources.push_back({extent.range, extent.version, is_reference});
     }
   }
-  if (files.size() == kMaxStepFileCount) step.next_chunk = {group, files.back().inode + 1};
-  return step;
+  if (count_source_bytes(sources) < kMinMeanExtentBytes * sources.size()) return {};
+  return sources;
 }
 
-bool InlineConverter::has_inline_bytes(ChunkId chunk, const std::vector<WrittenRange>& ranges,
-                                       uint64_t min_bytes) const {
-  uint64_t byte_count = 0;
-  for (const WrittenRange& written : ranges) byte_count += written.range.size();
-  return ranges.size() <= stripe::kMaxStripeExtentCount && byte_count >= min_bytes &&
-         byte_count >=
-             min_bytes +
-                 count_bytes(context_.store.list_references(chunk, chunk.get_range()).extents);
-}
-
-void InlineConverter::convert_next_chunk() {
-  is_busy_ = !queue_.empty();
-  if (!is_busy_) return;
-  const ChunkId chunk = queue_.front();
-  context_.store.read_from_disk(chunk, chunk.get_range(),
-                                std::bind_front(&InlineConverter::write_stripe, this, chunk));
-}
-
-void InlineConverter::write_stripe(ChunkId chunk, const Result<ChunkData>& data) {
-  if (!data) return finish_chunk(std::unexpected(data.error()));
-  const wire::StripeSet* set = find_writable_set();
-  const wire::Group& group = context_.map.groups.at(chunk.group);
-  if (set == nullptr || group.primary() != context_.target || may_supersede_absent_disk(group)) {
-    queue_.resize(1);
-    return finish_chunk(make_error(EAGAIN, "group {} or a stripe set is degraded", chunk.group));
+void InlineConverter::convert_selection(GroupFile file, Selection selection) {
+  SourceExtents& sources = selection.sources;
+  if (selection.byte_count < sizes_.wide_bytes && !sources.empty()) {
+    if (!selection.is_full && queue_.has_delayed(file)) return;  // It awaits further bytes.
+    std::erase_if(sources, std::mem_fn(&SourceExtent::is_reference));
+    if (count_source_bytes(sources) < sizes_.min_bytes) sources.clear();
   }
-  ChunkData bytes{.version = data->version};
-  for (size_t index = 0; index < data->extents.size(); ++index) {
-    if (data->extents[index].is_reference()) continue;
-    bytes.extents.push_back(data->extents[index]);
-    bytes.writers.push_back(data->writers[index]);
+  for (const uint64_t index : selection.chunk_indexes) queue_.erase_due(file, {index, index + 1});
+  if (selection.is_full) queue_.mark_as_ready(file);
+  if (sources.empty()) return;
+  if (may_supersede_absent_disk(context_.map.groups.at(file.group))) {
+    return retry_later(file, sources);
   }
-  if (bytes.extents.empty() || bytes.extents.size() > stripe::kMaxStripeExtentCount ||
-      count_bytes(bytes.extents) < kMinMeanExtentBytes * bytes.extents.size()) {
-    return finish_chunk({});
+  ++running_count_;
+  for (const uint64_t index : selection.chunk_indexes) {
+    converting_chunks_.insert({file.group, file.inode, index});
   }
-  const uint64_t byte_count = count_bytes(bytes.extents);
-  references_.convert_inline_bytes(*set, context_.get_cleaner_session(set->id(), set->epoch()),
-                                   chunk, std::move(bytes),
-                                   [this, byte_count](const Status& status) {
-                                     if (status) {
-                                       SEAMFS_COVER("collection.inline_bytes_converted");
-                                       wire::TargetStatistics& counters = context_.counters;
-                                       counters.set_rewritten_stripe_bytes_total(
-                                           counters.rewritten_stripe_bytes_total() + byte_count);
-                                     }
-                                     finish_chunk(status);
-                                   });
-}
-
-void InlineConverter::finish_chunk(const Status& status) {
-  if (!status) scanned_versions_.erase(queue_.front().group);
-  queue_.pop_front();
-  convert_next_chunk();
+  auto finish_conversion =
+      [this, file, indexes = std::move(selection.chunk_indexes)](const SourceExtents& unconverted) {
+        --running_count_;
+        for (const uint64_t index : indexes)
+          converting_chunks_.erase({file.group, file.inode, index});
+        if (!unconverted.empty()) resume_time_ = context_.runtime.get_time() + kPauseAfterFailure;
+        retry_later(file, unconverted);
+        queue_.mark_as_ready(file);
+        select_next_file();
+      };
+  start_conversion(context_, reader_, writer_, file, std::move(sources),
+                   std::move(finish_conversion));
 }
 
 }  // namespace seamfs::fragments

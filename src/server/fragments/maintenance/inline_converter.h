@@ -1,47 +1,62 @@
 #pragma once
 
-#include <deque>
+#include <optional>
+#include <set>
 
-#include "server/fragments/fragment_context.h"
+#include "server/fragments/maintenance/conversion.h"
+#include "server/fragments/maintenance/inline_scan.h"
 #include "server/fragments/maintenance/reference_client.h"
 
 namespace seamfs::fragments {
 
-// Turns the inline bytes of idle files into stripes, in the groups that this target leads. It
-// converts one chunk at a time, and pauses while any stripe set awaits repair.
+// Selects the inline bytes and narrow stripes that become wide stripes, in the groups that this
+// target leads. It follows the writers by the conversion delay, and pauses while any stripe set
+// awaits repair.
 class InlineConverter {
  public:
-  InlineConverter(const FragmentContext& context, ReferenceClient& references)
-      : context_(context), references_(references) {}
+  InlineConverter(const FragmentContext& context, ReferenceClient& references);
 
+  // To be called just before `mutation` is submitted. `stripe_bytes` is as in a FlushRequest.
+  void record_write(const Mutation& mutation, uint64_t stripe_bytes);
+  void handle_map_change();
   // To be called once per heartbeat interval.
   void run_periodic_work();
 
  private:
-  struct ScanStep {
-    std::deque<ChunkId> chunks;  // To be converted.
-    ChunkId next_chunk;
-    bool has_busy_file = false;
+  // The file bytes of a new stripe.
+  struct StripeSizes {
+    uint64_t min_bytes = 0;     // From here on it takes less space than replicas.
+    uint64_t narrow_bytes = 0;  // Below this it is worth merging.
+    uint64_t wide_bytes = 0;    // From here on it has all data fragments.
+  };
+  struct Selection {
+    SourceExtents sources;
+    uint64_t byte_count = 0;
+    std::vector<uint64_t> chunk_indexes;  // All that were examined, also without sources.
+    bool is_full = false;
   };
 
-  [[nodiscard]] const wire::StripeSet* find_writable_set() const;
-  void select_group();
-  [[nodiscard]] ScanStep query_step(uint64_t min_bytes, int64_t max_time_ns) const;
-  [[nodiscard]] bool has_inline_bytes(ChunkId chunk, const std::vector<WrittenRange>& ranges,
-                                      uint64_t min_bytes) const;
-  void convert_next_chunk();
-  void write_stripe(ChunkId chunk, const Result<ChunkData>& data);
-  void finish_chunk(const Status& status);
+  void update_sizes();
+  void add_candidates(GroupFile file, const ConversionCandidates& candidates);
+  void retry_later(GroupFile file, const SourceExtents& sources);
+  void select_next_file();
+  [[nodiscard]] Selection query_selection(GroupFile file) const;
+  [[nodiscard]] SourceExtents query_sources(ChunkId chunk, const ConversionCandidates& candidates,
+                                            size_t& examined_count) const;
+  void convert_selection(GroupFile file, Selection selection);
 
   const FragmentContext& context_;
-  ReferenceClient& references_;
-  bool is_busy_ = false;
-  ChunkId cursor_;
-  std::deque<ChunkId> queue_;
-  // A group with this version has nothing to convert, once the cursor has left it.
-  std::map<GroupId, Version> scanned_versions_;
-  int step_count_ = 0;  // In this pass.
-  TimePoint next_pass_time_;
+  stripe::StripeReader& reader_;
+  GroupStripeWriter writer_;
+  ConversionQueue queue_{context_.collection.conversion_delay};
+  InlineScan scan_{context_, queue_};
+  StripeSizes sizes_;  // Of the last writable set.
+  bool has_writable_set_ = false;
+  bool has_map_changed_ = false;
+  bool is_selecting_ = false;
+  size_t running_count_ = 0;
+  std::set<ChunkId> converting_chunks_;
+  TimePoint resume_time_ = TimePoint::min();
 };
 
 }  // namespace seamfs::fragments

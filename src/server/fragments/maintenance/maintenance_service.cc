@@ -100,6 +100,7 @@ void MaintenanceService::handle_corruption(ChunkId chunk) {
 void MaintenanceService::handle_map_change() {
   client_.handle_map_change();
   crop_reporter_.handle_map_change();
+  converter_.handle_map_change();
   auto old_maintainers = std::exchange(maintainers_, {});
   for (const auto& [id, set] : context_.map.stripe_sets) {
     const auto listed_epoch = listed_epochs_.find(id);

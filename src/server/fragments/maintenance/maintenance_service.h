@@ -26,6 +26,10 @@ class MaintenanceService {
   void handle_map_change();
   // `microseconds` is what a client has measured.
   void record_put_latency(uint64_t microseconds);
+  InlineConverter& get_converter() { return converter_; }
+  [[nodiscard]] const stripe::StripeWriter& get_cleaner_writer() const {
+    return references_.get_writer();
+  }
   CropReporter& get_crop_reporter() { return crop_reporter_; }
   RecentFragmentReporter& get_recent_reporter() { return recent_reporter_; }
   // To be called once per heartbeat interval.

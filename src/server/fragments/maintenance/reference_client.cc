@@ -213,32 +213,6 @@ void ReferenceClient::rewrite_extents(const stripe::StripeAddress& address, uint
       });
 }
 
-void ReferenceClient::convert_inline_bytes(const wire::StripeSet& set, SessionId session,
-                                           ChunkId chunk, ChunkData bytes,
-                                           Callback<void> callback) {
-  // A manifest's layout has to locate only the extents of its stripe.
-  const FileLayout layout{.inode = chunk.inode, .group_count = 1, .first_group = chunk.group};
-  Rewrite rewrite{.request = stripe::make_fragment_request({set.id(), chunk.inode}, set.epoch()),
-                  .layout = layout,
-                  .callback = std::move(callback)};
-  const ExtentList extents = bytes.extents;
-  auto commit_references = [this, rewrite = std::move(rewrite), bytes = std::move(bytes)](
-                               const Result<stripe::WrittenStripe>& written) mutable {
-    if (!written) return rewrite.callback(std::unexpected(written.error()));
-    rewrite.request.set_stripe(written->references.front().reference.stripe);
-    auto& replace = *rewrite.request.mutable_replace();
-    replace.set_stripe_revision(written->revision);
-    encode_version(bytes.version, replace.mutable_chunk_version());
-    size_t index = 0;
-    for (const Extent& reference : written->references) {
-      while (!bytes.extents.at(index).get_range().contains(reference.get_range())) ++index;
-      replace.add_writers(bytes.writers[index]);
-    }
-    replace_references(std::move(rewrite), written->references);
-  };
-  writer_.write_stripe(session, layout, extents, std::move(commit_references));
-}
-
 void ReferenceClient::write_bytes(Rewrite rewrite, const ExtentList& bytes) {
   if (rewrite.session == 0) return replace_references(std::move(rewrite), bytes);
   const SessionId session = rewrite.session;

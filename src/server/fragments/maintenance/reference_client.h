@@ -42,10 +42,9 @@ class ReferenceClient {
   // of close_stripe() with references, and `session` is this target's at the set's `epoch`.
   void rewrite_extents(const stripe::StripeAddress& address, uint64_t epoch, SessionId session,
                        LiveExtents live, bool allows_inline, Callback<void> callback);
-  // Moves `bytes`, which are inline extents of `chunk`, to a new stripe. Fails with EAGAIN if the
-  // chunk has another version by then (S6). `session` is this target's in `set`.
-  void convert_inline_bytes(const wire::StripeSet& set, SessionId session, ChunkId chunk,
-                            ChunkData bytes, Callback<void> callback);
+
+  stripe::StripeReader& get_reader() { return reader_; }
+  [[nodiscard]] const stripe::StripeWriter& get_writer() const { return writer_; }
 
  private:
   struct Rewrite {

@@ -24,7 +24,7 @@ Status validate_fragment(const ExtentList& extents) {
 
 // A rewrite returns more than it takes, so no account pays for it.
 bool is_rewrite(const FragmentContext& context, const Put& put) {
-  return is_cleaner_session(context.map, put.address.stripe >> 32);
+  return !put.has_new_bytes && is_cleaner_session(context.map, put.address.stripe >> 32);
 }
 
 bool has_space_for_rewrite(const FragmentContext& context, const Put& put) {
@@ -91,7 +91,8 @@ Status FragmentService::start_request(const Requester& requester, Role peer_role
   }
   // A server derives the layout of a stripe that it makes from inline bytes.
   if (peer_role != Role::kServer) SEAMFS_RETURN_IF_ERROR(context_.verify_client_put(request));
-  puts_.add_put({requester, *address, request.epoch(), *shape, std::move(extents)});
+  puts_.add_put({requester, *address, request.epoch(), *shape, std::move(extents),
+                 request.put().has_new_bytes()});
   return {};
 }
 

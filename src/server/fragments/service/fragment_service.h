@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/fragments/group_stripe_writer.h"
 #include "server/fragments/maintenance/maintenance_service.h"
 #include "server/fragments/service/fragment_chunks.h"
 #include "server/fragments/service/fragment_connections.h"
@@ -24,7 +25,12 @@ class FragmentService {
     connections_.remove_connection(id);
     puts_.cancel_puts(id);
   }
-  void handle_map_change() { maintenance_.handle_map_change(); }
+  void handle_map_change() {
+    maintenance_.handle_map_change();
+    flush_writer_.handle_map_change();
+  }
+  // For the bytes of clients' flushes (S12).
+  GroupStripeWriter& get_flush_writer() { return flush_writer_; }
   MaintenanceService& get_maintenance() { return maintenance_; }
   [[nodiscard]] const MaintenanceService& get_maintenance() const { return maintenance_; }
 
@@ -45,6 +51,8 @@ class FragmentService {
   PutQueue puts_{context_, connections_, std::bind_front(&FragmentService::store_fragment, this)};
   FragmentStore fragments_{context_};
   MaintenanceService maintenance_{context_, fragments_};
+  GroupStripeWriter flush_writer_{context_, maintenance_.get_cleaner_writer(),
+                                  stripe::SpacePolicy::kKeepReserve};
 };
 
 }  // namespace seamfs::fragments

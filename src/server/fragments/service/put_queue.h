@@ -16,6 +16,7 @@ struct Put {
   uint64_t epoch = 0;
   stripe::FragmentShape shape;
   ExtentList extents;
+  bool has_new_bytes = false;
   TimePoint arrival_time;  // Set by the queue.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/fragments/maintenance/inline_converter.h"
 #include "shared/cluster/cleaner_sessions.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/evidence.h"
@@ -156,9 +157,7 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   wire::FragmentResponse response;
   // Outside can_query(), this listing is charged to the store's rate for fragmented chunks.
   const ByteRange page = find_page(server.store, chunk, range);
-  if (page.end < range.end && !request.replace().has_chunk_version()) {
-    response.set_next_offset(page.end);
-  }
+  if (page.end < range.end) response.set_next_offset(page.end);
   if (request.has_close()) {
     // The sender judges from its map whether the group may have lost references.
     if (Status status = check_group_epoch(server.map, request.close());
@@ -191,8 +190,22 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   if (mutation->extents.empty()) {
     server.replicator.wait_for_commit(group_.id, std::move(respond));
   } else {
+    server.converter.record_write(*mutation, /*stripe_bytes=*/0);
     server.replicator.submit(*std::move(mutation), std::move(respond));
   }
+  return {};
+}
+
+Status ReferenceService::submit_conversion(Mutation mutation, Revision stripe_revision,
+                                           Callback<void> callback) {
+  ServerContext& server = group_.server;
+  if (!group_.can_serve() || server.map.is_deleted(mutation.inode) ||
+      may_supersede_absent_disk(server.map.groups.at(group_.id))) {
+    return make_error(EAGAIN, "group {} or inode {} has changed", group_.id, mutation.inode);
+  }
+  SEAMFS_RETURN_IF_ERROR(check_references(mutation.extents, stripe_revision));
+  server.observe_write(mutation);
+  server.replicator.submit(std::move(mutation), std::move(callback));
   return {};
 }
 
@@ -269,33 +282,7 @@ Result<Mutation> ReferenceService::make_replacement(const wire::FragmentRequest&
   Mutation mutation{.group = chunk.group,
                     .inode = chunk.inode,
                     .chunk_index = chunk.index,
-                    .keeps_data_version = !request.replace().has_chunk_version()};
-  if (const auto& replace = request.replace(); replace.has_chunk_version()) {
-    if ((decode_version(replace.chunk_version()) != current.version && SEAMFS_RULE("S6.version")) ||
-        replace.writers_size() != std::ssize(extents)) {
-      return make_error(EAGAIN, "chunk {} of inode {} has changed", chunk.index, chunk.inode);
-    }
-    mutation.extents = extents;
-    mutation.writers.assign(replace.writers().begin(), replace.writers().end());
-    const auto query_versions = [&] {
-      for (const Extent& extent : extents) {
-        Version& version = mutation.versions.emplace_back();
-        for (const WrittenRange& written :
-             server.store.list_written_ranges(chunk, extent.get_range(), SIZE_MAX)) {
-          if (!is_unverified(version)) {
-            version = is_unverified(written.version) ? written.version
-                                                     : std::max(version, written.version);
-          }
-        }
-      }
-    };
-    if (!server.store.can_query(query_versions) ||
-        std::ranges::any_of(mutation.versions, is_unverified)) {
-      return make_error(EAGAIN, "chunk {} of inode {} is not in memory or has unverified bytes",
-                        chunk.index, chunk.inode);
-    }
-    return mutation;
-  }
+                    .keeps_data_version = true};
   for (size_t index = 0; index < current.extents.size(); ++index) {
     if (current.extents[index].reference.stripe != request.stripe() && SEAMFS_RULE("S6.current"))
       continue;

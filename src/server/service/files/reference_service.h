@@ -18,6 +18,9 @@ class ReferenceService {
   // Executes a Close or a Replace. `callback` runs later, unless the result is an error.
   Status start_request(const wire::FragmentRequest& request, ExtentList extents,
                        Callback<wire::FragmentResponse> callback);
+  // Submits `mutation`, whose references to one new stripe name the bytes that the file has now
+  // (S6). Its chunks' rows must be in memory. `callback` runs later, unless the result is an error.
+  Status submit_conversion(Mutation mutation, Revision stripe_revision, Callback<void> callback);
 
  private:
   // For a Close whose range exceeds one chunk. kRangeHasSeveralChunks: the group stores several

@@ -20,6 +20,8 @@ RangeSet list_stored_ranges(Store& store, GroupId group, InodeId inode, ByteRang
 }
 
 Status check_own_stripes(const Request& flush) {
+  // The primary has made these references from the flush's own bytes.
+  if (flush.has_passed_combiner && SEAMFS_RULE("S12.write_once")) return {};
   for (const Extent& extent : flush.extents) {
     if (!extent.is_reference() || extent.reference.stripe >> 32 == flush.get_session()) continue;
     return make_error(EPERM, "inode={} is write-once, and stripe={} is not of session={}",
