@@ -104,7 +104,12 @@ TEST_F(RepairCostTest, ScrubTransfersNoIntactFragmentAndFindsOneWrongBit) {
 }
 
 TEST_F(RepairCostTest, RestartListsNoFragmentOfACompleteFile) {
+  // A fragment that takes 15 ms is resent, and a file with a duplicate has to be listed.
+  disk_options.max_latency = 500us;
   start_cluster(6);
+  for (const auto& [address, fragments] : read_stored_stripes(*cluster)) {
+    ASSERT_EQ(fragments.size(), 4) << "stripe=" << address.stripe;
+  }
   cluster->stop_server(3);
   ASSERT_OK(save_range(*file, {file_size, file_size + kBatchBytes}));
   file_size += kBatchBytes;

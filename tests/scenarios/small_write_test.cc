@@ -88,6 +88,24 @@ class SmallWriteTest : public testing::Test {
     return cluster->run_until([&] { return cluster->get_fabric().get_held_count(hold) > 0; }, 10s);
   }
 
+  // Returns a writer of the first shot whose flush is in the first stripe.
+  size_t find_combined_writer() {
+    const StoredFragment fragment = read_stored_stripes(*cluster).begin()->second.front();
+    const auto manifest = stripe::parse_manifest(fragment.data.value().extents.back().data);
+    return (manifest.value().offsets(0) - kBaseOffset) / kSmallRecordBytes;
+  }
+  static ByteRange get_shot_record(size_t writer) {
+    const uint64_t begin = kBaseOffset + writer * kSmallRecordBytes;
+    return {begin, begin + kSmallRecordBytes};
+  }
+  // Returns false if the primary had stopped waiting for the stripe.
+  bool release_combined_stripe(HoldId hold) {
+    const uint64_t old_count = test_hooks::path_counts["server.flushes_combined"];
+    cluster->get_fabric().release_messages(hold);
+    cluster->run_for(100ms);
+    return test_hooks::path_counts["server.flushes_combined"] > old_count;
+  }
+
   [[nodiscard]] const wire::Group& get_group() const { return files[0].get_group(kBaseOffset); }
 
   // `range` is in the first chunk.
@@ -280,6 +298,140 @@ TEST_F(SmallWriteTest, CombinedFlushesSurviveAFailover) {
   for (const auto& sync : syncs) ASSERT_OK(sync.wait_for_result());
   ASSERT_OK(verify_file());
 }
+
+TEST_F(SmallWriteTest, ReadOverwriteAndTruncateFollowACombinedFlush) {
+  start_cluster(make_options(6));
+  const HoldId hold = hold_put_responses();
+  const auto syncs = start_shot();
+  ASSERT_TRUE(wait_until_held(hold));
+  const uint64_t size = end - 3 * kSmallRecordBytes;
+  const ByteRange overwritten{kBaseOffset, kBaseOffset + 8 * kSmallRecordBytes};
+  const ByteRange unchanged{overwritten.end, size};
+  const auto read = files.back().start_read(unchanged);
+  const auto overwrite = files[0].start_write(overwritten.begin, make_bytes(overwritten, 2));
+  const auto truncate = files[1].start_truncate(size);
+  cluster->run_for(100ms);
+  cluster->get_fabric().release_messages(hold);
+  EXPECT_EQ(read.wait_for_result().value(), make_bytes(unchanged));
+  ASSERT_OK(overwrite.wait_for_result());
+  ASSERT_OK(files[0].sync());
+  ASSERT_OK(truncate.wait_for_result());
+  for (const auto& sync : syncs) ASSERT_OK(sync.wait_for_result());
+  EXPECT_EQ(files.back().get_size(), size);
+  ASSERT_OK(
+      verify_bytes(files.back(), kBaseOffset, make_bytes(overwritten, 2) + make_bytes(unchanged)));
+}
+
+TEST_F(SmallWriteTest, CombinedFlushOfAnOldConnectionUndoesNoOverwrite) {
+  start_cluster(make_options(6));
+  const HoldId hold = hold_put_responses();
+  const auto syncs = start_shot();
+  ASSERT_TRUE(wait_until_held(hold));
+  const size_t writer = find_combined_writer();
+  const ByteRange record = get_shot_record(writer);
+  cluster->get_fabric().reset_connections(get_client_name(writer),
+                                          get_server_name(get_group().primary()));
+  ASSERT_OK(syncs[writer].wait_for_result());
+  ASSERT_OK(save_range(files[writer], record, 2));
+  EXPECT_TRUE(release_combined_stripe(hold));
+  ASSERT_OK(verify_range(files.back(), record, 2));
+}
+
+TEST_F(SmallWriteTest, CombinedFlushOfAnEvictedSessionIsNotApplied) {
+  start_cluster(make_options(6));
+  const HoldId hold = hold_put_responses();
+  const auto syncs = start_shot();
+  ASSERT_TRUE(wait_until_held(hold));
+  const size_t writer = find_combined_writer();
+  const ByteRange record = get_shot_record(writer);
+  wire::ManagerRequest request;
+  request.mutable_evict_session()->set_session(cluster->get_client(writer).get_session_id());
+  cluster->send_admin_request(std::move(request));
+  cluster->run_for(100ms);
+  EXPECT_TRUE(release_combined_stripe(hold));
+  EXPECT_FALSE(syncs[writer].wait_for_result());
+  cluster->run_for(20s);
+  const std::string bytes = files.back().read(record).value();
+  EXPECT_EQ(bytes, std::string(bytes.size(), '\0'));
+}
+
+TEST_F(SmallWriteTest, DeletionDuringAConversionLeavesNoFragment) {
+  start_cluster(make_options(6));
+  save_row_in_turn();
+  for (ScriptedFile& file : files) ASSERT_OK(file.close());
+  const HoldId hold = hold_put_responses();
+  ASSERT_TRUE(wait_until_held(hold));
+  wire::NamespaceRequest request;
+  request.set_inode(kRootInode);
+  request.set_name("survey");
+  request.mutable_remove()->set_skips_trash(true);
+  ASSERT_OK(execute_call(*cluster, 0, request));
+  const InodeId inode = files[0].get_inode().id();
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->get_map().is_deleted(inode); }));
+  cluster->get_fabric().release_messages(hold);
+  cluster->run_for(5 * kConversionDelay);
+  EXPECT_TRUE(read_stored_stripes(*cluster).empty());
+  ASSERT_OK(check_replicas(*cluster));
+}
+
+TEST_F(SmallWriteTest, SealedFileIsConverted) {
+  start_cluster(make_options(6));
+  save_row_in_turn();
+  wire::NamespaceRequest request;
+  request.set_inode(files[0].get_inode().id());
+  request.mutable_set_protection()->set_is_sealed(true);
+  ASSERT_OK(execute_call(*cluster, 0, request));
+  cluster->run_for(2 * kConversionDelay);
+  EXPECT_EQ(count_inline_bytes({kBaseOffset, end}), 0);
+  EXPECT_EQ(files.back().get_size(), end);
+  ASSERT_OK(verify_file());
+}
+
+// The parameter is the time from the conversion's first put to the fault, in units of 400 us.
+class ConversionFaultTest : public SmallWriteTest, public testing::WithParamInterface<int> {
+ protected:
+  // The sources are narrow stripes and inline bytes, in several chunks.
+  void run_until_fault_time() {
+    start_cluster(make_options(8));
+    begin = end = kBaseOffset + kChunkBytes - 40 * kSmallRecordBytes;
+    save_row_in_turn(/*record_count=*/3);
+    save_row_in_turn();
+    const size_t stripe_count = stripe_ids.size();
+    ASSERT_TRUE(cluster->run_until([&] { return stripe_ids.size() > stripe_count; }, 10s));
+    cluster->run_for(GetParam() * 400us);
+  }
+
+  void verify_recovery() {
+    ASSERT_TRUE(cluster->wait_for_full_replication());
+    cluster->run_for(5 * kConversionDelay);
+    ASSERT_OK(verify_range(files.back(), {begin, end}));
+    ASSERT_OK(check_replicas(*cluster));
+  }
+
+  uint64_t begin = 0;
+};
+
+TEST_P(ConversionFaultTest, PowerLossOfAllServersLosesNoByte) {
+  run_until_fault_time();
+  for (size_t index = 0; index < 8; ++index) cluster->stop_server(index, StopMode::kPowerLoss);
+  for (size_t index = 0; index < 8; ++index) cluster->start_server(index);
+  verify_recovery();
+}
+
+TEST_P(ConversionFaultTest, AbsentPrimaryAndBlankBackupLoseNoByte) {
+  run_until_fault_time();
+  const TargetId primary = get_group().primary();
+  const TargetId backup = get_group().targets(get_group().targets(0) == primary ? 1 : 0);
+  cluster->stop_server(primary, StopMode::kPowerLoss);
+  cluster->stop_server(backup, StopMode::kPowerLoss);
+  cluster->get_disk(backup).restore_image({});
+  cluster->start_server(backup);
+  cluster->run_for(5 * kConversionDelay);
+  cluster->start_server(primary);
+  verify_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(Delay, ConversionFaultTest, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace seamfs::simulation
