@@ -15,3 +15,6 @@ Failures in 18 seeds of the simulator:
 | The same with 1.1 s (chosen) | 0 | 0 |
 
 The stalled link passed these 18 seeds with every option, so they do not show its gain. `GroupsOfThree` with `Cpu10Inline` exceeded its p99 in one of three seeds, which was not examined.
+
+A member of a group of three with 1% of a CPU delayed an fsync by over 1.5 s in 6 of 16 seeds, because it counted as failed too late for the handover.
+The limit is now 0.95 s only for a target that lacks CPU time. The longest fsync of 16 seeds is then 1.21 s, and no short pause or hang counts as failed in 18 seeds.

@@ -35,6 +35,8 @@ constexpr Duration kSlowStallTime = 500ms;
 // It is unfit for commits after a longer stall, or after delaying them for kUnfitDelayTime. The
 // failure detector finds a dead server sooner.
 constexpr Duration kUnfitStallTime = 1100ms;
+// Replaces that for a target that lacks CPU time, whose pauses also delay the handover.
+constexpr Duration kUnfitCpuStallTime = 950ms;
 constexpr Duration kUnfitDelayTime = 4s;
 constexpr Duration kFarBehindDelay = 1s;
 constexpr Duration kDelayAveragingTime = 3s;
@@ -143,6 +145,8 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
     target.peak_write_rate -= own.average_write_rate * elapsed / kPeakRateDecayTime;
   }
   const bool is_far_behind = std::max(own.disk_delay, own.group_delay) >= kFarBehindDelay;
+  const Duration unfit_stall_time =
+      find_cause(own) == Slowness::CPU ? kUnfitCpuStallTime : kUnfitStallTime;
   if (stall_time >= kUnfitStallTime && is_far_behind) target.score = kDetectionTime;
   const bool is_sustained = is_late && target.score == kDetectionTime;
   const bool is_stalled = stall_time >= kSlowStallTime;
@@ -162,7 +166,7 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
                  .is_sustained = is_sustained,
                  .is_stalled = is_stalled,
                  .is_unfit_for_commits =
-                     stall_time >= kUnfitStallTime || target.commit_score == kUnfitDelayTime,
+                     stall_time >= unfit_stall_time || target.commit_score == kUnfitDelayTime,
                  .is_far_behind = is_far_behind && is_sustained};
 }
 
