@@ -29,7 +29,7 @@ class Cluster:
     def start_survey(self, *arguments: object) -> subprocess.Popen[bytes]:
         command = [self.program, "bench", "survey", self.cluster_file, "--json", *arguments]
         return subprocess.Popen(
-            map(str, command), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+            list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
         )
 
     def sum_statistics(self) -> Counter[str]:
