@@ -218,6 +218,34 @@ def fill_tree(directory):
     run_seamfs("protect", *split_location(directory.location))
 
 
+def test_copy_follows_a_survey_into_a_write_once_directory(source, restored):
+    for directory in (source, restored):
+        directory.path.mkdir(exist_ok=True)
+        run_seamfs("protect", *split_location(directory.location), "--write-once")
+    (source.path / "line").touch()
+    os.setxattr(source.path / "line", "user.seamfs.survey", b"record_size=47008 header_size=3600")
+    write_survey(source.path / "line", 8, missing_records=[3])
+    run_copy(source.location, restored.location)
+    write_at(source.path / "line", 3 * RECORD_SIZE, os.urandom(RECORD_SIZE))
+    write_at(source.path / "line", 8 * RECORD_SIZE, os.urandom(RECORD_SIZE))
+    write_at(source.path / "line", 0, os.urandom(3600))
+    run_copy(source.location, restored.location)
+    assert restored.read("line") == source.read("line")
+    run_seamfs("verify", restored.location)
+
+
+def test_restore_keeps_write_once(source, restored, tmp_path):
+    run_seamfs("protect", *split_location(source.location), "--write-once")
+    write_survey(source.path / "line", 2)
+    run_copy(source.location, tmp_path / "copy")
+    run_copy(tmp_path / "copy", restored.location)
+    for location in (restored.location, restored / "line"):
+        assert run_seamfs("protection", *split_location(location)).stdout.startswith("write-once")
+    with pytest.raises(PermissionError):
+        write_at(restored.path / "line", 0, bytes(100))
+    assert restored.read("line") == source.read("line")
+
+
 def test_restore_after_the_source_cluster_is_wiped(tmp_path, cluster, unique_name, s3):
     copies = [
         tmp_path / "copy",

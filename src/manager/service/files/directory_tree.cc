@@ -5,6 +5,7 @@
 
 #include "manager/service/files/inode_links.h"
 #include "manager/service/storage/keys.h"
+#include "shared/common/copy_manifest_name.h"
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/limits.h"
@@ -173,8 +174,9 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   SEAMFS_RETURN_IF_ERROR(inodes_.check_store_space());
   SEAMFS_RETURN_IF_ERROR(projects_.check_creation(entry->directory, create.mode()));
 
-  InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS),
-                                              entry->directory.inode().is_write_once());
+  const bool is_write_once = entry->directory.inode().is_write_once() &&
+                             !(S_ISDIR(create.mode()) && request.name() == kManifestDirectoryName);
+  InodeRecord record = inodes_.allocate_inode(create.mode() & (S_IFMT | ALLPERMS), is_write_once);
   wire::Inode& inode = *record.mutable_inode();
   const wire::Inode& parent = entry->directory.inode();
   const uint32_t inherited_bit = create.ignores_set_group_id() ? 0 : parent.mode() & S_ISGID;

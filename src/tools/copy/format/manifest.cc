@@ -24,6 +24,7 @@ void visit_fields(Attributes& value, auto visit) {
   visit("size", value.size);
   visit("device_number", value.device_number);
   visit("is_protected", value.is_protected);
+  visit("is_write_once", value.is_write_once);
   visit("is_sealed", value.is_sealed);
   visit("link_target", value.link_target);
   visit("link_group", value.link_group);

@@ -19,6 +19,7 @@ struct Attributes {
   uint64_t size = 0;  // Of a regular file.
   uint64_t device_number = 0;
   bool is_protected = false;
+  bool is_write_once = false;
   bool is_sealed = false;
   std::string link_target;
   std::string link_group;  // Of a regular file with hard links: equal for all its names.

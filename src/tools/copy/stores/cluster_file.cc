@@ -42,6 +42,7 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
                                     .size = S_ISREG(inode.mode()) ? attributes.size : 0,
                                     .device_number = inode.device_number(),
                                     .is_protected = inode.is_protected(),
+                                    .is_write_once = inode.is_write_once(),
                                     .is_sealed = inode.is_sealed(),
                                     .link_target = inode.symlink_target()},
                      .identity = make_identity(get_file_layout(inode))};

@@ -13,6 +13,7 @@
 #include "client/api/posix_types.h"
 #include "client/api/protection.h"
 #include "shared/common/escape.h"
+#include "shared/common/survey_layout.h"
 #include "shared/protocol/extended_attributes.h"
 #include "tools/copy/stores/cluster_file.h"
 
@@ -163,7 +164,9 @@ class ClusterStore : public Store {
     changes.set_modification_time_ns(attributes.modification_time_ns);
     SEAMFS_RETURN_IF_ERROR(
         client_->call_for(get_own_process(), &Client::set_attributes, inode->id(), changes));
-    if (attributes.is_protected && !inode->is_protected()) {
+    if (attributes.is_write_once && !inode->is_write_once()) {
+      SEAMFS_RETURN_IF_ERROR(set_write_once(*client_, path.native()));
+    } else if (attributes.is_protected && !inode->is_protected()) {
       SEAMFS_RETURN_IF_ERROR(set_protected(*client_, path.native(), true));
     }
     return attributes.is_sealed ? set_sealed(*client_, path.native(), true) : Status{};
@@ -292,7 +295,20 @@ class ClusterStore : public Store {
       changes.set_mode(mode);
       SEAMFS_RETURN_IF_ERROR(client_->call(&Client::set_attributes, inode->id(), changes));
     }
-    return ClusterFile::open(*client_, path, O_RDWR | O_CREAT, mode);
+    auto file = ClusterFile::open(*client_, path, O_RDWR | O_CREAT, mode);
+    SEAMFS_RETURN_IF_ERROR(file);
+    if (!inode) SEAMFS_RETURN_IF_ERROR(declare_survey_header((*file)->get_inode(), attributes));
+    return file;
+  }
+
+  // A new file that inherits write-once gets a writable header only before its first saved byte.
+  Status declare_survey_header(InodeId id, const Attributes& attributes) {
+    const auto survey = attributes.extended_attributes.find(std::string(kSurveyAttributeName));
+    if (survey == attributes.extended_attributes.end()) return {};
+    const auto inode = client_->call(&Client::get_inode, id);
+    SEAMFS_RETURN_IF_ERROR(inode);
+    if (!inode->is_write_once()) return {};
+    return write_user_attributes(*inode, {.extended_attributes = {*survey}});
   }
 
   std::string cluster_file_;

@@ -1,11 +1,9 @@
 #pragma once
 
+#include "shared/common/copy_manifest_name.h"
 #include "tools/copy/stores/store.h"
 
 namespace seamfs::copy {
-
-// The entry of a directory that holds the manifests of its copies. It is never copied itself.
-inline constexpr std::string_view kManifestDirectoryName = ".seamfs-copy";
 
 // True if `name` is one that a directory named kManifestDirectoryName can have.
 bool is_manifest_entry(const std::string& name);

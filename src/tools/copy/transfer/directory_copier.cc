@@ -123,6 +123,7 @@ Status complete_directory_copy(const Location& destination, const DirectoryManif
   SEAMFS_RETURN_IF_ERROR(status);
   Attributes expected = manifest.attributes;
   expected.is_protected &= store.is_cluster();
+  expected.is_write_once &= store.is_cluster();
   if (*status && (*status)->attributes == expected) return {};
   const Status changed = store.set_attributes(destination.path, expected);
   // Another user has provided the empty directory.
