@@ -1,4 +1,7 @@
 #include "server/service/server_fixture.h"
+#include "shared/common/test_hooks.h"
+#include "shared/protocol/conversions.h"
+#include "simulation/runtime/random.h"
 
 namespace seamfs::server {
 namespace {
@@ -63,6 +66,35 @@ TEST_F(LeaseTest, SpeculationAmongManyLeasesGetsItsFirstSlots) {
   first.acquire({525, 526});
   EXPECT_EQ(request_slots(20), (Windows{{20, 525}}));
   EXPECT_TRUE(first.callbacks.empty());
+}
+
+TEST_F(LeaseTest, LimitedSearchesGrantNoByteOfAnotherSession) {
+  simulation::Random random(1);
+  std::map<SessionId, RangeSet> leased_ranges;
+  for (uint64_t index = 0; index < 2500; ++index) {
+    const ByteRange range{100 * index, 100 * index + random.draw_integer(1, 3)};
+    first.acquire(range);
+    leased_ranges[first.session].insert(range);
+  }
+  for (int round = 0; round < 400; ++round) {
+    ProtocolClient& client = random.draw_boolean(0.5) ? second : third;
+    const StridedRange pattern{
+        random.draw_integer(0, 40'000), random.draw_integer(1, 2),
+        random.draw_boolean(0.5) ? 100 * random.draw_integer(1, 3) : random.draw_integer(90, 400),
+        2500};
+    const auto& response = client.get_response(client.send(make_lease_request(pattern, {})));
+    if (!response.has_lease()) continue;
+    const LeaseRegion region = decode_region(response.lease()).value();
+    for (auto run = region.find_first(kWholeFile); run;
+         run = region.find_first({run->end, kMaxFileBytes})) {
+      for (const auto& [session, ranges] : leased_ranges) {
+        ASSERT_TRUE(session == client.session || !ranges.overlaps(*run)) << round;
+      }
+      leased_ranges[client.session].insert(*run);
+    }
+  }
+  EXPECT_GT(test_hooks::path_counts["server.speculation_probed"], 0);
+  EXPECT_GT(test_hooks::path_counts["server.stride_refused"], 0);
 }
 
 TEST_F(LeaseTest, StrideBeyondTheLimitGetsOneSlot) {
