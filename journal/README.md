@@ -150,6 +150,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
 - [Entries of a tree were lost without an error](bugs/copy/tree-entries-were-lost.md)
 - [`--undo-since` returned wrong bytes](bugs/copy/undo-returned-wrong-bytes.md)
+- [A copy failed in a write-once directory, and a restore lost write-once](bugs/copy/write-once-directory.md)
 
 ## Bugs: libraries
 
@@ -307,6 +308,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`holes` called a file complete whose stripes were collected](bugs/replication/holes-after-a-group-loss.md)
 - [`holes` and `seal --check` pass a record that is corrupt on all replicas](bugs/replication/holes-passes-a-corrupt-record.md)
 - [A lagging member revived a finding that a truncate had ended](bugs/replication/lagging-member-revives-a-finding.md)
+- [Bytes that a primary had lost could be overwritten in a write-once file](bugs/replication/lost-write-once-bytes.md)
 - [A server that was down missed a scrub](bugs/replication/missed-scrub.md)
 - [A missing stripe kept its file's other stripes from being collected](bugs/replication/missing-stripe-retains-the-others.md)
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
@@ -425,6 +427,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A search could miss a reference that arrived during it](bugs/stripes/close-of-several-chunks.md)
 - [Collection deletes a stripe that the backups refer to](bugs/stripes/collection-of-a-stripe-that-backups-refer-to.md)
 - [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
+- [A client could replace the saved records of its own session in a write-once file](bugs/stripes/conflicting-fragment.md)
 - [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
 - [A dead writer's stripe stayed one fragment short](bugs/stripes/duplicate-blocks-a-completion.md)
 - [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)

@@ -24,7 +24,10 @@ None but the chosen ones was built. They were rejected by the counterexamples be
 A holder already refused a second fragment of a stripe, and an address already included the inode. But any client could give another member a
 copy with other bytes, which repair may keep as the duplicate. Puts now need the signature of the live session that the stripe's ID names.
 
-That session can still do so to its own stripes. It could also have stored wrong parity, or referred to fragments that it never stored. Closing that needs
+That session can still do so to its own stripes. Refusing the put would need every holder to ask the other members first, because a member
+without a fragment does not know that the stripe is committed. The servers [rewrite such a stripe](../bugs/stripes/conflicting-fragment.md) instead.
+
+The session could also have stored wrong parity, or referred to fragments that it never stored. Closing that needs
 servers that verify each stripe before its commit, which would read every byte once more.
 
 ## Results

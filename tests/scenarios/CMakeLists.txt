@@ -7,6 +7,10 @@ seamfs_add_rule_test(M8 scenario_test ProtectionTest.SealSavesAcceptedWritesAndS
 seamfs_add_rule_test(M13 scenario_test FileStateTest.DeletionDuringATransferPrecedesTheSnapshot)
 seamfs_add_rule_test(M14 scenario_test WriteOnceTest.SavedBytesNeverChangeAndRepeatsSucceed)
 seamfs_add_rule_test(M14.bytes scenario_test WriteOnceTest.OtherBytesWithTheSameChecksumAreRefused)
+seamfs_add_rule_test(M14.conflict scenario_test
+                     Forgeries/ConflictingFragmentTest.WriteOnceFileKeepsItsBytes/0)
+seamfs_add_rule_test(M14.missing scenario_test
+                     LostChunkTest.KnownLossOfAWriteOnceFileIsNotOverwritten)
 seamfs_add_rule_test(M14.creation scenario_test
                      WriteOnceTest.PrimaryWithAnOldMapDoesNotOverwriteAnInheritingFile)
 seamfs_add_rule_test(M14.fragment scenario_test

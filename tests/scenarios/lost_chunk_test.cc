@@ -347,6 +347,24 @@ TEST_F(LostChunkTest, KnownLossOfFormat3IsNeitherAHoleNorAShorterSize) {
   EXPECT_EQ(open_reader().get_size(), 5 * kChunkBytes);
 }
 
+TEST_F(LostChunkTest, KnownLossOfAWriteOnceFileIsNotOverwritten) {
+  wire::NamespaceRequest request;
+  request.set_inode(inode);
+  request.mutable_set_protection()->set_is_protected(true);
+  request.mutable_set_protection()->set_is_write_once(true);
+  ASSERT_OK(execute_call(cluster, 0, request));
+  migrate_from_format3();
+  delete_chunks(primary, {3, 4});
+  ASSERT_THAT(run_scrub(), ElementsAre(inode));
+  const ByteRange lost = get_range(3, kInlineBytes);
+  const ByteRange hole{lost.end, lost.end + 10};
+  EXPECT_EQ(get_error_code(save_range(file, {lost.begin, hole.end}, 2)), EPERM);
+  cluster.stop_server(primary);
+  ScriptedFile reader = open_reader();
+  ASSERT_OK(verify_range(reader, lost));
+  ASSERT_OK(verify_range(reader, hole, 2));
+}
+
 TEST_F(LostChunkTest, ScrubRepairsThePrimaryAndKeepsTheVersions) {
   ASSERT_OK(save_range(file, get_range(7, kStripedBytes)));
   const std::vector<Version> versions =

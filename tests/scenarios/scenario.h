@@ -29,6 +29,15 @@ inline std::string make_bytes(ByteRange range, uint64_t version = 1) {
   return bytes;
 }
 
+// Adds the polynomial of CRC32C to the bytes from `index` on.
+inline std::string make_checksum_collision(std::string bytes, size_t index) {
+  for (const int term : {0xf1, 0x76, 0xec, 0x05, 0x01}) {
+    bytes[index] = static_cast<char>(bytes[index] ^ term);
+    ++index;
+  }
+  return bytes;
+}
+
 inline Status write_range(ScriptedFile& file, ByteRange range, uint64_t version = 1) {
   return file.write(range.begin, make_bytes(range, version));
 }

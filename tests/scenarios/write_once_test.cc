@@ -13,15 +13,6 @@ constexpr ByteRange kInlineRange = get_record_range(1);
 constexpr ByteRange kStripeRange{2 * kRecordBytes, 40 * kRecordBytes};
 constexpr ByteRange kHeader{0, 3600};
 
-// Adds the polynomial of CRC32C to the bytes from `index` on.
-std::string make_checksum_collision(std::string bytes, size_t index) {
-  for (const int term : {0xf1, 0x76, 0xec, 0x05, 0x01}) {
-    bytes[index] = static_cast<char>(bytes[index] ^ term);
-    ++index;
-  }
-  return bytes;
-}
-
 struct WriteOnceScenario : AdminScenario {
   using AdminScenario::AdminScenario;
 
@@ -247,6 +238,33 @@ TEST_F(WriteOnceTest, OnlyTheLiveWriterOfAStripeStoresItsFragments) {
     EXPECT_EQ(put_fragment(target, *first_put), EPERM);
   }
   node.get_runtime().run_exclusive([&] { client.stop(); });
+}
+
+TEST_F(WriteOnceTest, AppendsAndExtensionsSucceedAndNoCallRemovesSavedBytes) {
+  save_and_protect();
+  ScriptedFile other(cluster, 1, "survey");
+  const ByteRange appended{kStripeRange.end, kStripeRange.end + 100};
+  EXPECT_EQ(other.append(make_bytes(appended)), appended.begin);
+  ASSERT_OK(other.sync());
+  EXPECT_EQ(save_on_new_handle(0, appended, 2), EPERM);
+  for (const uint64_t size : {0UL, appended.end - 1}) {
+    EXPECT_EQ(get_error_code(other.truncate(size)), EPERM);
+  }
+  ASSERT_OK(other.truncate(2 * kChunkBytes));
+  EXPECT_EQ(save_on_new_handle(0, {appended.end, appended.end + 100}, 1), 0);
+
+  ASSERT_OK(create_entry(kRootInode, "other", S_IFREG));
+  Call rename = make_call(kRootInode, "other");
+  rename.mutable_rename()->set_new_parent(kRootInode);
+  rename.mutable_rename()->set_new_name("survey");
+  EXPECT_EQ(get_error(rename), EPERM);
+  for (const bool is_sealed : {true, false}) {
+    Call seal = make_call(inode);
+    seal.mutable_set_protection()->set_is_sealed(is_sealed);
+    ASSERT_EQ(get_error(seal, kAdmin), 0);
+  }
+  expect_unchangeable_bytes();
+  ASSERT_OK(verify_range(other, {kInlineRange.begin, appended.end + 100}));
 }
 
 TEST_F(WriteOnceTest, ServersConvertCollectAndRepairItsBytes) {

@@ -133,6 +133,17 @@ bool FindingList::has_missing_bytes(InodeId inode, ByteRange range) const {
   return overlaps(wire::Finding::MISSING_BYTES, inode, range);
 }
 
+RangeSet FindingList::list_found_missing_ranges(InodeId inode) const {
+  const FileRanges& files = files_by_kind_[wire::Finding::MISSING_BYTES];
+  const auto file = files.find(inode);
+  RangeSet ranges;
+  if (file == files.end()) return ranges;
+  for (const ByteRange range : file->second.list_ranges()) {
+    if (range.end < kMaxFileBytes) ranges.insert(range);
+  }
+  return ranges;
+}
+
 std::optional<std::pair<InodeId, uint64_t>> FindingList::find_first_missing_byte() const {
   const FileRanges& files = files_by_kind_[wire::Finding::MISSING_BYTES];
   if (files.empty()) return std::nullopt;

@@ -35,6 +35,9 @@ class FindingList {
   [[nodiscard]] bool has_differing_replicas(InodeId inode) const;
   // True if a replica may lack bytes of `range`.
   [[nodiscard]] bool has_missing_bytes(InodeId inode, ByteRange range) const;
+  // Returns the ranges in which missing bytes were found, without those that are covered only
+  // because they have not been examined.
+  [[nodiscard]] RangeSet list_found_missing_ranges(InodeId inode) const;
   // Returns the lowest inode with missing bytes, and their lowest offset.
   [[nodiscard]] std::optional<std::pair<InodeId, uint64_t>> find_first_missing_byte() const;
   bool operator==(const FindingList&) const = default;

@@ -294,7 +294,8 @@ void PrimaryGroup::submit_flush(Request request) {
     if (const Status status = check_own_stripes(request); !status) {
       return request.fail(status.error());
     }
-    separate_repeated_extents(server.store, server.map, request);
+    separate_repeated_extents(server.store, server.map, server.replicator.get_findings(id),
+                              request);
     if (request.extents.empty()) return server.repeat_checker.check_flush(std::move(request));
   }
   const uint64_t byte_count = count_bytes(request.extents);

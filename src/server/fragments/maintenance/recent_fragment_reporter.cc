@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/fragments/maintenance/conflict_resolution.h"
 #include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/test_hooks.h"
 
@@ -17,7 +18,10 @@ constexpr size_t kMaxFragmentCount = size_t{1} << 18;
 
 bool RecentFragmentReporter::record_fragment(const stripe::StripeAddress& address,
                                              stripe::FragmentShape shape) {
-  if (count_required_fragments(shape.data_count, shape.parity_count) == shape.get_width() ||
+  const bool needs_all_fragments =
+      count_required_fragments(shape.data_count, shape.parity_count) == shape.get_width();
+  // The completion also finds a fragment that conflicts with a committed stripe (M14).
+  if ((needs_all_fragments && !has_immutable_bytes(context_.map, address.inode)) ||
       fragment_count_ >= kMaxFragmentCount) {
     return false;
   }
@@ -34,7 +38,7 @@ bool RecentFragmentReporter::record_fragment(const stripe::StripeAddress& addres
   fragments.add_data_counts(shape.data_count);
   fragments.add_parity_counts(shape.parity_count);
   ++fragment_count_;
-  const bool is_counted = !is_in_maintenance();
+  const bool is_counted = !needs_all_fragments && !is_in_maintenance();
   reports.back().has_counted_fragment |= is_counted;
   return is_counted;
 }

@@ -125,8 +125,11 @@ class PageListing : public std::enable_shared_from_this<PageListing> {
         ListedStripe& stripe = stripes[key];
         stripe.address = {members_.set, entry.inode(), entry.stripe()};
         stripe.write_epoch = entry.write_epoch();
-        stripe.data_count = entry.shape().data_count();
-        stripe.parity_count = entry.shape().parity_count();
+        // A modified client can store fragments of different shapes. The widest has every index.
+        if (entry.shape().data_count() + entry.shape().parity_count() >= stripe.get_width()) {
+          stripe.data_count = entry.shape().data_count();
+          stripe.parity_count = entry.shape().parity_count();
+        }
         stripe.fragments.push_back({target, entry.shape().index(), entry.is_corrupt()});
       }
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "server/fragments/maintenance/conflict_resolution.h"
 #include "server/fragments/maintenance/parity_check.h"
 #include "server/fragments/maintenance/reference_search.h"
 #include "server/fragments/service/fragment_chunks.h"
@@ -58,6 +59,8 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
     if (!status_) return callback_(std::unexpected(status_.error()));
     const StripeAction action =
         plan_stripe_action(state_, members_, context_.runtime.generate_random());
+    if (needs_conflict_check(action)) return check_conflicts();
+    is_first_step_ = false;
     using enum StripeAction::Kind;
     switch (action.kind) {
       case kKeep:
@@ -87,6 +90,33 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
       case kDeleteStripe:
         return delete_stripe();
     }
+  }
+
+  // A fragment that a client adds to a stripe causes a completion. Other goals would trust it if it
+  // is a duplicate, or if its manifest makes the stripe look unreferenced or lost (M14).
+  [[nodiscard]] bool needs_conflict_check(const StripeAction& action) const {
+    if (has_checked_conflicts_ || stripe_.fragments.empty() ||
+        !has_immutable_bytes(context_.map, stripe_.address.inode) || !SEAMFS_RULE("M14.conflict")) {
+      return false;
+    }
+    return state_.goal == wire::MaintenanceTask::COMPLETE ||
+           (is_first_step_ && has_duplicate_fragments(stripe_)) ||
+           action.kind == StripeAction::Kind::kDeleteStripe ||
+           action.kind == StripeAction::Kind::kReportLoss;
+  }
+
+  void check_conflicts() {
+    has_checked_conflicts_ = true;
+    resolve_conflicts(context_, client_, references_, stripe_, members_.epoch,
+                      [this, self = shared_from_this()](const Result<bool>& is_unreferenced) {
+                        if (!is_unreferenced) {
+                          status_ = std::unexpected(is_unreferenced.error());
+                        } else if (*is_unreferenced) {
+                          state_.liveness = Liveness();
+                          live_extents_ = {};
+                        }
+                        run_step();
+                      });
   }
 
   [[nodiscard]] bool is_repair() const {
@@ -316,6 +346,8 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
   LiveExtents live_extents_;
   wire::MaintenanceResult result_;
   size_t unanswered_count_ = 0;
+  bool is_first_step_ = true;
+  bool has_checked_conflicts_ = false;
   Status status_;
 };
 

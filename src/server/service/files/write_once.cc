@@ -1,5 +1,6 @@
 #include "server/service/files/write_once.h"
 
+#include "server/fragments/maintenance/conflict_resolution.h"
 #include "shared/cluster/file_layout.h"
 #include "shared/common/test_hooks.h"
 
@@ -30,9 +31,11 @@ Status check_own_stripes(const Request& flush) {
   return {};
 }
 
-void separate_repeated_extents(Store& store, const ClusterMap& map, Request& flush) {
+void separate_repeated_extents(Store& store, const ClusterMap& map,
+                               const replication::FindingList& findings, Request& flush) {
   const InodeId inode = flush.get_inode();
   RangeSet saved_ranges;
+  if (SEAMFS_RULE("M14.missing")) saved_ranges = findings.list_found_missing_ranges(inode);
   for (const Extent& extent : flush.extents) {
     for (const ByteRange range :
          list_stored_ranges(store, flush.message.group(), inode, extent.get_range())
@@ -55,7 +58,8 @@ void separate_repeated_extents(Store& store, const ClusterMap& map, Request& flu
 Status StripeWriterVerifier::verify_put(uint64_t key, const ClusterMap& map,
                                         const wire::FragmentRequest& request) {
   const wire::FragmentRequest::Put& put = request.put();
-  if ((!put.layout().is_created_write_once() && !map.files.is_write_once(request.inode())) ||
+  if ((!put.layout().is_created_write_once() &&
+       !fragments::has_immutable_bytes(map, request.inode())) ||
       !SEAMFS_RULE("M14.fragment")) {
     return {};
   }
@@ -67,8 +71,9 @@ Status StripeWriterVerifier::verify_put(uint64_t key, const ClusterMap& map,
   if (is_new) entry->second = sign_session(key, session, put.session_revision());
   const bool has_ended = map.revision >= put.session_revision() && !map.sessions.contains(session);
   if (entry->second == put.session_signature() && !has_ended) return {};
-  return make_error(EPERM, "inode={} is write-once, and the sender of stripe={} lacks session={}",
-                    request.inode(), request.stripe(), session);
+  return make_error(
+      EPERM, "inode={} is write-once or sealed, and the sender of stripe={} lacks session={}",
+      request.inode(), request.stripe(), session);
 }
 
 }  // namespace seamfs::server

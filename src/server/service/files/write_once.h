@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "server/replication/finding_list.h"
 #include "server/service/request.h"
 #include "server/store/store.h"
 #include "shared/cluster/cluster_map.h"
@@ -17,8 +18,10 @@ RangeSet list_stored_ranges(Store& store, GroupId group, InodeId inode, ByteRang
 Status check_own_stripes(const Request& flush);
 
 // Leaves in flush.extents the parts that lie in holes or in the header, and moves the others to
-// flush.repeated_extents. Requires the index rows that list_stored_ranges() reads for them.
-void separate_repeated_extents(Store& store, const ClusterMap& map, Request& flush);
+// flush.repeated_extents. Bytes that a replica was found to lack are no hole. Requires the index
+// rows that list_stored_ranges() reads for the extents.
+void separate_repeated_extents(Store& store, const ClusterMap& map,
+                               const replication::FindingList& findings, Request& flush);
 
 // A holder never replaces a fragment, but another member could be given a copy with other bytes. So
 // only the live session that a stripe's ID names may store its fragments.
