@@ -20,6 +20,7 @@ class ConflictingFragmentTest : public testing::TestWithParam<Forgery> {
     options.manager.group_count = 1;
     options.manager.stripes.min_stripe_bytes = options.manager.stripes.min_fragment_bytes = kKiB;
     options.server.collection.grace_time = 10s;
+    options.server.collection.conversion_delay = 1h;  // A conversion would merge the stripes.
     return options;
   }
 

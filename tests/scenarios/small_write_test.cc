@@ -259,6 +259,31 @@ TEST_F(SmallWriteTest, WriteOnceFileIsCombinedAndConverted) {
   ASSERT_OK(verify_file());
 }
 
+TEST_F(SmallWriteTest, CombinedFlushesOfAWriteOnceFileAreRepeatedAfterAFailover) {
+  start_cluster(make_options(6));
+  wire::NamespaceRequest request;
+  request.set_inode(files[0].get_inode().id());
+  request.mutable_set_protection()->set_is_protected(true);
+  request.mutable_set_protection()->set_is_write_once(true);
+  ASSERT_OK(execute_call(*cluster, 0, request));
+  for (Duration delay = 0ms; delay < 8ms; delay += 1ms) {
+    save_shot();
+    const auto syncs = start_shot();
+    cluster->run_for(delay);
+    const TargetId primary = get_group().primary();
+    cluster->stop_server(primary);
+    for (const auto& sync : syncs) ASSERT_OK(sync.wait_for_result());
+    cluster->start_server(primary);
+    cluster->run_for(1s);
+    ASSERT_TRUE(cluster->wait_for_full_replication());
+    end -= kWriterCount * kSmallRecordBytes;  // The next shot is a repeat.
+  }
+  save_shot();
+  EXPECT_EQ(get_error_code(save_range(files[1], {kBaseOffset, end}, 2)), EPERM);
+  cluster->run_for(2 * kConversionDelay);
+  ASSERT_OK(verify_file());
+}
+
 TEST_F(SmallWriteTest, FewWritersAreNotCombined) {
   start_cluster(make_options(6));
   for (int shot = 0; shot < 12; ++shot) save_shot(/*writer_count=*/8);
