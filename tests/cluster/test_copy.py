@@ -281,7 +281,11 @@ def test_restore_after_the_source_cluster_is_wiped(tmp_path, cluster, unique_nam
 
 def test_second_run_sends_only_changes(source, destination, restored):
     path = source.path / "line"
-    write_survey(path, 880, missing_records=[5])
+    # Each of these writes is one wide stripe, and record 5 is missing. From 128 KiB of inline bytes
+    # on, a conversion would change versions after 30 s, and the next run would read those chunks.
+    write_at(path, 0, os.urandom(5 * RECORD_SIZE))
+    for index in range(6, 880, 19):
+        write_at(path, index * RECORD_SIZE, os.urandom(19 * RECORD_SIZE))
     # Each write is saved by itself, so the truncate at 40 MiB + 1000 cuts inline bytes. The cleaner
     # would rewrite a stripe that it cuts at an arbitrary time, and the next run would read that.
     for end in (40 * MIB, 40 * MIB + 2000, 1100 * RECORD_SIZE):
