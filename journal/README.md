@@ -435,8 +435,10 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
 - [`seamfs maintenance` called a stop safe while another server was down](bugs/stripes/maintenance-after-another-failure.md)
 - [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)
+- [Parity was computed from a wrong data fragment](bugs/stripes/parity-from-wrong-data.md)
 - [A rewrite after an accepted loss outranked returned disks](bugs/stripes/rewrite-after-an-accepted-loss.md)
 - [A scrub ended silently at a restart](bugs/stripes/scrub-ends-at-a-restart.md)
+- [Passes that skip files postponed the pass that reads all rows](bugs/stripes/starved-full-pass.md)
 
 ## Bugs: tests
 

@@ -48,6 +48,7 @@ seamfs_add_rule_test(repair.rising_share scenario_test
 seamfs_add_rule_test(scrub.signatures scenario_test
                      RepairCostTest.ScrubTransfersNoIntactFragmentAndFindsOneWrongBit)
 seamfs_add_rule_test(S4.sum scenario_test RepairCostTest.SumWithWrongParityIsNotStored)
+seamfs_add_rule_test(S4.source scenario_test RepairCostTest.ParityIsNotRebuiltFromWrongData)
 seamfs_add_rule_test(S4.file_digest scenario_test RepairCostTest.OldDiskGetsTheFragmentsThatItLacks)
 seamfs_add_rule_test(D2.truncate scenario_test
                      LostChunkTest.BackupDeletesOnlyTheChunksAboveAMissedTruncate)

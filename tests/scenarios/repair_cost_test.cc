@@ -64,6 +64,17 @@ class RepairCostTest : public StripeRepairTest {
     cluster->run_for(5s);
   }
 
+  // The file must be readable after the loss of as many data fragments as there is parity.
+  void verify_parity(const stripe::StripeAddress& address) {
+    ASSERT_OK(check_stripes(*cluster, {address}));
+    const StoredStripes stripes = read_stored_stripes(*cluster);
+    for (const StoredFragment& fragment : stripes.at(address)) {
+      if (fragment.shape.index >= fragment.shape.parity_count) continue;
+      copy_fragment(address, {fragment.holder, fragment.shape, ChunkData()}, fragment.holder);
+    }
+    ASSERT_OK(verify_file());
+  }
+
   static constexpr uint64_t kFragmentBytes = 8 * kKiB;
 };
 
@@ -103,6 +114,52 @@ TEST_F(RepairCostTest, ScrubTransfersNoIntactFragmentAndFindsOneWrongBit) {
   ASSERT_OK(check_stripes(*cluster, {address}));
 }
 
+TEST_F(RepairCostTest, ParityIsNotRebuiltFromWrongData) {
+  const auto [address, fragments] = write_wide_stripe();
+  falsify_fragment(address, fragments[3]);
+  for (const size_t index : {4, 5}) swap_disk(fragments[index].holder);
+  ASSERT_OK(wait_for_repair());
+  verify_parity(address);
+}
+
+TEST_F(RepairCostTest, ScrubKeepsTheParityOfWrongDataAndRepairsTheData) {
+  const auto [address, fragments] = write_wide_stripe();
+  falsify_fragment(address, fragments[3]);
+  run_scrub();
+  ASSERT_OK(wait_for_repair());
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::wrong_fragments_total), 0);
+  verify_parity(address);
+}
+
+TEST_F(RepairCostTest, ScrubChecksTheParityOfAStripeAfterTheRepairOfItsData) {
+  const auto [address, fragments] = write_wide_stripe();
+  for (const size_t index : {3, 6}) falsify_fragment(address, fragments[index]);
+  run_scrub();
+  cluster->run_for(10s);
+  verify_parity(address);
+}
+
+TEST_F(RepairCostTest, RebuildSurvivesACrashOfAHolderWithinTheChain) {
+  const auto [address, fragments] = write_wide_stripe();
+  std::optional<TargetId> victim;
+  const HoldId hold = cluster->get_fabric().hold_messages([&victim](const MessageView& message) {
+    for (const auto& request : message.header.fragment_requests().requests()) {
+      if (request.sum().terms_size() != 2) continue;
+      victim = request.sum().terms(0).holder();
+      return true;
+    }
+    return false;
+  });
+  swap_disk(fragments[4].holder);
+  ASSERT_TRUE(cluster->run_until([&victim] { return victim.has_value(); }));
+  cluster->stop_server(victim.value_or(0));
+  cluster->get_fabric().release_messages(hold);
+  cluster->run_for(1s);
+  cluster->start_server(victim.value_or(0));
+  ASSERT_OK(wait_for_repair());
+  verify_parity(address);
+}
+
 TEST_F(RepairCostTest, RestartListsNoFragmentOfACompleteFile) {
   // A fragment that takes 15 ms is resent, and a file with a duplicate has to be listed.
   disk_options.max_latency = 500us;
@@ -135,6 +192,30 @@ TEST_F(RepairCostTest, OldDiskGetsTheFragmentsThatItLacks) {
       [&] { return cluster->get_map().stripe_sets.at(0).repaired_epoch() > old_epoch; }));
   EXPECT_EQ(read_stored_stripes(*cluster).rbegin()->second.size(), 4);
   ASSERT_OK(wait_for_repair());
+}
+
+TEST_F(RepairCostTest, DisksThatReturnRepeatedlyWithOldImagesGetAllFragments) {
+  start_cluster(6);
+  std::vector<DiskImage> old_disks;
+  for (const size_t server : {3, 4}) {
+    cluster->run_for(3s);
+    old_disks.push_back(cluster->get_disk(server).get_image());
+    for (int count = 0; count < 12; ++count, file_size += kBatchBytes) {
+      ASSERT_OK(save_range(*file, {file_size, file_size + kBatchBytes}));
+    }
+  }
+  for (const size_t index : {0, 1, 0, 1}) {
+    const uint64_t old_epoch = cluster->get_map().stripe_sets.at(0).epoch();
+    swap_disk(3 + index, old_disks[index]);
+    ASSERT_TRUE(cluster->run_until(
+        [&] { return cluster->get_map().stripe_sets.at(0).repaired_epoch() > old_epoch; }));
+    for (const auto& [address, fragments] : read_stored_stripes(*cluster)) {
+      std::set<uint32_t> indexes;
+      for (const StoredFragment& fragment : fragments) indexes.insert(fragment.shape.index);
+      EXPECT_EQ(indexes.size(), 4) << address.stripe;
+    }
+    ASSERT_OK(wait_for_repair());
+  }
 }
 
 }  // namespace

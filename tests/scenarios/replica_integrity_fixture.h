@@ -57,13 +57,14 @@ class ReplicaIntegrityTest : public testing::TestWithParam<bool> {
     cluster.add_message_observer([this, chunk_index](const MessageView& message) {
       for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
         if (!item.has_page() || remaining_omission_count == 0) continue;
-        --remaining_omission_count;
         // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
         auto& page = const_cast<wire::ListingPage&>(item.page());
-        page.mutable_items()->erase(
-            std::ranges::find_if(page.items(), [chunk_index](const auto& listed) {
-              return listed.key().position() == chunk_index + 1;
-            }));
+        const auto omitted = std::ranges::find_if(page.items(), [chunk_index](const auto& listed) {
+          return listed.key().position() == chunk_index + 1;
+        });
+        if (omitted == page.items().end()) continue;
+        --remaining_omission_count;
+        page.mutable_items()->erase(omitted);
       }
     });
   }

@@ -28,5 +28,52 @@ TEST(RepairScanTest, UsesNoDigestsWhileTwoFragmentsMayShareAFailureDomain) {
   EXPECT_TRUE(run_pass({}));
 }
 
+class FullPassTest : public testing::Test {
+ protected:
+  FullPassTest() {
+    members.epoch = 2;
+    for (TargetId target = 0; target < 4; ++target) members.running_members[target] = {target};
+    scan.handle_member_change(members, now);
+  }
+
+  // Returns how many passes read all rows within `duration`. Each of them has 2,000 pages, and
+  // every pass finds `stripes`, whose tasks fail.
+  int count_full_passes(Duration duration, const std::vector<ListedStripe>& stripes = {}) {
+    int pass_count = 0;
+    for (const TimePoint end_time = now + duration; now < end_time;
+         now += std::chrono::seconds(5)) {
+      const auto range = scan.select_range(members, now);
+      if (!range) continue;
+      pass_count += range->skips_complete_files ? 0 : 1;
+      for (StripeId stripe = 1; !range->skips_complete_files && stripe < 2000; ++stripe) {
+        scan.add_page({{}, {1, stripe}}, members, now);
+      }
+      scan.add_page({stripes, kEndKey}, members, now);
+      while (const auto state = scan.take_stripe(now)) {
+        scan.record_result(*state, make_error(ENOSPC, "the destination is full"), now);
+      }
+    }
+    return pass_count;
+  }
+
+  MemberTable members;
+  RepairScan scan;
+  TimePoint now;
+};
+
+TEST_F(FullPassTest, RunsEachHourDespiteRestartsOfMembers) {
+  EXPECT_EQ(count_full_passes(std::chrono::minutes(1)), 1);
+  int pass_count = 0;
+  for (int restart_count = 0; restart_count < 5; ++restart_count) {
+    scan.handle_member_change(members, now);
+    pass_count += count_full_passes(std::chrono::minutes(40));
+  }
+  EXPECT_EQ(pass_count, 3);
+}
+
+TEST_F(FullPassTest, RunsEachHourWhileAStripeCannotBeRepaired) {
+  EXPECT_EQ(count_full_passes(std::chrono::minutes(200), {{{}, 1, 2, 2, {{0, 0}, {2, 1}}}}), 3);
+}
+
 }  // namespace
 }  // namespace seamfs::fragments

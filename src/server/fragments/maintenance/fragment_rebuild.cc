@@ -75,6 +75,10 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
       }
     }
     SEAMFS_COVER("repair.failed_sum");
+    // Decoding here would use the corrupt source for parity. Its holder has reported it for repair.
+    if (!sum && sum.error().code == EBADMSG && checksums_.empty()) {
+      return callback_(std::unexpected(sum.error()));
+    }
     start_read(/*is_single_extent=*/false);
   }
 

@@ -42,7 +42,9 @@ Status MaintenanceService::start_request(const wire::FragmentRequest& request,
 Status MaintenanceService::start_sum(const wire::FragmentRequest& request,
                                      Callback<ExtentList> callback) {
   record_maintenance();
-  return fragments::start_sum(context_, client_, request, std::move(callback));
+  return fragments::start_sum(
+      context_, client_, request, [this](ChunkId chunk) { handle_corruption(chunk); },
+      std::move(callback));
 }
 
 void MaintenanceService::record_maintenance() {

@@ -48,7 +48,8 @@ class MaintenanceService {
   stripe::FragmentClient client_{context_.runtime, context_.network, context_.map};
   ReferenceClient references_{context_.runtime, client_, context_.map};
   CorruptionTable corruption_{context_, fragments_};
-  FragmentEditor editor_{context_, fragments_, corruption_, client_};
+  FragmentEditor editor_{context_, fragments_, corruption_, client_,
+                         [this](ChunkId chunk) { handle_corruption(chunk); }};
   CropReporter crop_reporter_{context_, client_};
   RecentFragmentReporter recent_reporter_{context_, client_};
   InlineConverter converter_{context_, references_};

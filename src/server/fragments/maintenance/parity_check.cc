@@ -7,9 +7,13 @@
 namespace seamfs::fragments {
 namespace {
 
-// Returns an empty buffer unless the holder has the intact fragment `index`.
-Result<Buffer> extract_signature(const Result<stripe::FragmentReply>& reply, uint32_t index) {
-  if (!reply && (reply.error().code == ENOENT || reply.error().code == EBADMSG)) return Buffer();
+// Returns an empty buffer unless the holder has the intact fragment `index`. Corrupt data is an
+// error, because the stored parity is needed for its repair.
+Result<Buffer> extract_signature(const Result<stripe::FragmentReply>& reply, uint32_t index,
+                                 bool is_parity) {
+  if (!reply && (reply.error().code == ENOENT || (reply.error().code == EBADMSG && is_parity))) {
+    return Buffer();
+  }
   SEAMFS_RETURN_IF_ERROR(reply);
   const std::string& bytes = reply->response->signature();
   if (reply->response->shape().index() != index || bytes.size() != stripe::kSignatureBytes) {
@@ -22,9 +26,9 @@ Result<Buffer> extract_signature(const Result<stripe::FragmentReply>& reply, uin
 
 Result<bool> compare_signatures(const ListedStripe& stripe,
                                 const std::vector<Result<Buffer>>& signatures) {
+  for (const Result<Buffer>& signature : signatures) SEAMFS_RETURN_IF_ERROR(signature);
   std::vector<ExtentList> data(stripe.data_count);
   for (size_t position = 0; position < signatures.size(); ++position) {
-    SEAMFS_RETURN_IF_ERROR(signatures[position]);
     if (signatures[position]->empty()) return false;
     const uint32_t index = stripe.fragments[position].index;
     if (index < stripe.data_count) data[index] = {{0, *signatures[position]}};
@@ -51,9 +55,10 @@ void check_parity(stripe::FragmentClient& client, const ListedStripe& stripe, ui
   const auto request_signature = [&](size_t position, Callback<Buffer> handle_signature) {
     const ListedFragment& fragment = stripe.fragments[position];
     client.submit(fragment.holder, request,
-                  [index = fragment.index, handle_signature = std::move(handle_signature)](
+                  [index = fragment.index, is_parity = fragment.index >= stripe.data_count,
+                   handle_signature = std::move(handle_signature)](
                       const Result<stripe::FragmentReply>& reply) mutable {
-                    handle_signature(extract_signature(reply, index));
+                    handle_signature(extract_signature(reply, index, is_parity));
                   });
   };
   join_all<Buffer>(

@@ -8,23 +8,30 @@ namespace seamfs::fragments {
 namespace {
 
 void read_fragment(Store& store, const stripe::StripeAddress& address, uint32_t index,
-                   uint64_t byte_count, Callback<ExtentList> callback) {
+                   std::function<void(ChunkId)> handle_corruption, Callback<ExtentList> callback) {
   const ChunkId chunk = get_fragment_chunk(address);
-  auto handle_data = [chunk, index,
+  auto handle_data = [chunk, index, handle_corruption = std::move(handle_corruption),
                       callback = std::move(callback)](Result<ChunkData> data) mutable {
     if (!data) return callback(std::unexpected(data.error()));
     // Repair may have given this target another fragment since it was listed.
     const auto shape = get_fragment_shape(data->version);
-    if (!shape || shape->index != index ||
-        !is_range_covered({0, count_bytes(data->extents)}, data->extents)) {
+    if (!shape || shape->index != index) {
       return callback(make_error(ENOENT, "no fragment {} of stripe {}", index, chunk.index));
+    }
+    const bool is_intact = verify_fragment_bytes(*data);
+    std::erase_if(data->extents,
+                  [](const Extent& extent) { return extent.offset >= kManifestPosition; });
+    if (!is_intact || !is_range_covered({0, count_bytes(data->extents)}, data->extents)) {
+      handle_corruption(chunk);
+      return callback(
+          make_error(EBADMSG, "fragment {} of stripe {} is corrupt", index, chunk.index));
     }
     callback(std::move(data->extents));
   };
   // An index miss within the read would delay the puts of the set.
   store.load_index([&store, chunk] { std::ignore = store.get_chunk_version(chunk); },
-                   [&store, chunk, byte_count, handle_data = std::move(handle_data)]() mutable {
-                     store.read(chunk, {0, byte_count}, std::move(handle_data));
+                   [&store, chunk, handle_data = std::move(handle_data)]() mutable {
+                     store.read(chunk, chunk.get_range(), std::move(handle_data));
                    });
 }
 
@@ -48,7 +55,8 @@ void request_sum(stripe::FragmentClient& client, wire::FragmentRequest request,
 }
 
 Status start_sum(const FragmentContext& context, stripe::FragmentClient& client,
-                 const wire::FragmentRequest& request, Callback<ExtentList> callback) {
+                 const wire::FragmentRequest& request,
+                 std::function<void(ChunkId)> handle_corruption, Callback<ExtentList> callback) {
   SEAMFS_RETURN_IF_ERROR(context.check_membership(request.set(), request.epoch()));
   const auto address = decode_address(request);
   SEAMFS_RETURN_IF_ERROR(address);
@@ -63,7 +71,7 @@ Status start_sum(const FragmentContext& context, stripe::FragmentClient& client,
   // All holders read their disks while the request travels along the chain.
   const auto start_operand = [&](size_t index, Callback<ExtentList> handle_operand) {
     if (index == 0) {
-      return read_fragment(context.store, *address, terms[0].index(), byte_count,
+      return read_fragment(context.store, *address, terms[0].index(), std::move(handle_corruption),
                            std::move(handle_operand));
     }
     wire::FragmentRequest next_request = request;

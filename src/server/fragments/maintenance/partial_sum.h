@@ -15,7 +15,9 @@ void request_sum(stripe::FragmentClient& client, wire::FragmentRequest request,
                  Callback<ExtentList> callback);
 
 // Executes a Sum. `callback` runs after this call has returned, unless the result is an error.
+// `handle_corruption` runs if the local fragment fails verify_fragment_bytes().
 Status start_sum(const FragmentContext& context, stripe::FragmentClient& client,
-                 const wire::FragmentRequest& request, Callback<ExtentList> callback);
+                 const wire::FragmentRequest& request,
+                 std::function<void(ChunkId)> handle_corruption, Callback<ExtentList> callback);
 
 }  // namespace seamfs::fragments

@@ -17,6 +17,7 @@ constexpr Duration kAbsentMemberDelay = 5s;
 // Passes without a cause delete the duplicates that resends leave.
 constexpr Duration kMinIdleInterval = 10s;
 constexpr Duration kMinDegradedIdleInterval = 60s;
+constexpr Duration kMaxIdleInterval = 1h;
 constexpr Duration kIdleIntervalPerPage = 2s;
 constexpr size_t kMaxQueuedCount = 2048;
 // With this many irregular stripes in a page of entries, over a third of the digests differ.
@@ -82,13 +83,16 @@ std::optional<ListingRange> RepairScan::select_range(const MemberTable& members,
   if (!pass_) {
     if (now < next_pass_time_ || running_count_ > 0) return std::nullopt;
     needs_pass_ = false;
+    full_pass_time_ = full_pass_time_.value_or(now);
+    const bool is_full_pass_due =
+        progress_.is_complete() || now >= *full_pass_time_ + kMaxIdleInterval;
     pass_ = Pass{.first_key = cursor_,
                  .may_postpone = std::exchange(is_first_pass_, false),
                  .has_absent_member = members.absent_domain_count > 0,
                  .has_interrupted_drain = members.has_interrupted_drain,
                  .may_miss_stripes = members.absent_domain_count >= kMinStripeWidth,
                  .may_use_digests = !may_have_domain_conflict_ || !has_shared_domain(members),
-                 .may_skip_files = !progress_.is_complete() && SEAMFS_RULE("repair.file_digests")};
+                 .may_skip_files = !is_full_pass_due && SEAMFS_RULE("repair.file_digests")};
   }
   if (pass_->is_listed || pass_->urgent_queue.size() >= kMaxQueuedCount ||
       (!pass_->may_postpone && pass_->queue.size() >= kMaxQueuedCount)) {
@@ -186,9 +190,12 @@ void RepairScan::finish_pass_if_done(TimePoint now) {
   if (pass.incomplete_count == 0 && !is_degraded) may_have_domain_conflict_ = false;
   // A pass that may skip files underestimates the cost of the next one.
   full_page_count_ = std::max(pass.page_count, pass.may_skip_files ? full_page_count_ : 0);
+  if (!pass.may_skip_files) full_pass_time_ = now;
+  // Nor may it postpone the next one, which alone finds the rows that an index has lost.
   const Duration idle_interval =
-      std::clamp<Duration>(full_page_count_ * kIdleIntervalPerPage,
-                           is_degraded ? kMinDegradedIdleInterval : kMinIdleInterval, 1h);
+      std::max(std::min(full_page_count_ * kIdleIntervalPerPage, kMaxIdleInterval) -
+                   (now - full_pass_time_.value_or(now)),
+               is_degraded ? kMinDegradedIdleInterval : kMinIdleInterval);
   retry_delay_ = pass.needs_repetition || needs_pass_
                      ? std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay)
                      : Duration{};

@@ -69,6 +69,8 @@ class RepairScan final : public StripeScan {
   // do not show that.
   bool may_have_domain_conflict_ = true;
   int full_page_count_ = 0;
+  // When the last pass that skipped no file ended, or else when the first pass began.
+  std::optional<TimePoint> full_pass_time_;
   TimePoint next_pass_time_;
   Duration retry_delay_{};
   std::vector<StripeKey> unfinished_stripes_;

@@ -1,6 +1,9 @@
 #include "server/fragments/service/fragment_chunks.h"
 
+#include <algorithm>
+
 #include "server/store/fragment_digest.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::fragments {
 
@@ -19,6 +22,25 @@ std::optional<stripe::FragmentShape> get_fragment_shape(Version version) {
   return stripe::FragmentShape{get_shape_field(version, ShapeField::kIndex),
                                get_shape_field(version, ShapeField::kDataCount),
                                get_shape_field(version, ShapeField::kParityCount)};
+}
+
+bool verify_fragment_bytes(const ChunkData& fragment) {
+  const auto shape = get_fragment_shape(fragment.version);
+  if (!shape || !SEAMFS_RULE("S4.source")) return true;
+  if (fragment.extents.empty() || fragment.extents.back().offset != kManifestPosition) return false;
+  const auto extents = std::span(fragment.extents).first(fragment.extents.size() - 1);
+  if (shape->index >= shape->data_count) {
+    return std::ranges::all_of(extents, &Extent::has_valid_checksum);
+  }
+  const auto manifest = stripe::parse_manifest(fragment.extents.back().data);
+  if (!manifest) return std::ranges::all_of(extents, &Extent::has_valid_checksum);
+  const Buffer bytes = concatenate_extents(extents);
+  return std::ranges::all_of(stripe::list_references(*manifest, 0, 1), [&](const Extent& extent) {
+    const ByteRange range = extent.reference.get_stored_range();
+    return extent.reference.fragment_index != shape->index ||
+           (range.end <= bytes.size() && compute_crc32c(bytes.get_bytes().subspan(
+                                             range.begin, range.size())) == extent.checksum);
+  });
 }
 
 Mutation make_fragment_mutation(const stripe::StripeAddress& address, uint64_t epoch,

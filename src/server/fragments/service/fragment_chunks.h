@@ -20,6 +20,10 @@ Result<stripe::StripeAddress> decode_address(const wire::FragmentRequest& reques
 // Returns nothing for the version of a chunk that does not exist.
 std::optional<stripe::FragmentShape> get_fragment_shape(Version version);
 
+// `fragment` is a whole chunk. Returns false if its bytes do not match the checksums of its
+// manifest, or for parity those of its extents. Parity that is computed from it cannot be verified.
+bool verify_fragment_bytes(const ChunkData& fragment);
+
 // `epoch` is the set's, and becomes the epoch of the chunk's version.
 Mutation make_fragment_mutation(const stripe::StripeAddress& address, uint64_t epoch,
                                 stripe::FragmentShape shape, ExtentList extents);

@@ -141,6 +141,7 @@ void FragmentEditor::verify_fragment(const stripe::StripeAddress& address, bool 
                   callback = std::move(callback)](Result<ChunkData> data) mutable {
     if (!data) return callback(std::unexpected(data.error()));
     const StoredShape shape = get_fragment_shape(data->version);
+    if (SEAMFS_RULE("S4.verify") && !verify_fragment_bytes(*data)) handle_corruption_(chunk);
     if (!shape || corruption_.contains(chunk)) {
       return callback(make_error(shape ? EBADMSG : ENOENT,
                                  "target {} has no intact fragment of stripe {}", context_.target,

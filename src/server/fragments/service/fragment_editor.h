@@ -9,8 +9,13 @@ namespace seamfs::fragments {
 class FragmentEditor {
  public:
   FragmentEditor(const FragmentContext& context, FragmentStore& fragments,
-                 CorruptionTable& corruption, stripe::FragmentClient& client)
-      : context_(context), fragments_(fragments), corruption_(corruption), client_(client) {}
+                 CorruptionTable& corruption, stripe::FragmentClient& client,
+                 std::function<void(ChunkId)> handle_corruption)
+      : context_(context),
+        fragments_(fragments),
+        corruption_(corruption),
+        client_(client),
+        handle_corruption_(std::move(handle_corruption)) {}
 
   // `callback` runs unless the result is an error, possibly within this call.
   Status start_request(const wire::FragmentRequest& request,
@@ -44,6 +49,7 @@ class FragmentEditor {
   FragmentStore& fragments_;
   CorruptionTable& corruption_;
   stripe::FragmentClient& client_;
+  const std::function<void(ChunkId)> handle_corruption_;
   // These await the verification of another copy, and are therefore not verified themselves.
   std::set<stripe::StripeAddress> pending_deletions_;
   uint64_t repaired_count_ = 0;
