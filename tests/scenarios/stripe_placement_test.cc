@@ -16,6 +16,8 @@ class StripePlacementTest : public testing::Test {
   void start_cluster(size_t server_count, size_t rack_count = 0, uint32_t disk_count = 1) {
     ClusterOptions options{
         .server_count = server_count, .client_count = 2, .disk_counts = {disk_count}};
+    // A writer narrows its stripes to avoid a disk after one of the default's latencies of 20 ms.
+    options.disk.max_latency = 200us;
     for (size_t rack = 0; rack < rack_count; ++rack) {
       options.failure_domains.push_back(fmt::format("rack-{}", rack));
     }
