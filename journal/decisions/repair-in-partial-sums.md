@@ -49,6 +49,20 @@ Under a saturating survey on 14 servers, two of which are lost:
 | 1/8 for all stripes | 0.26 | 456 | 92 ms |
 | 1/2 for those that lack two fragments | 0.41 | 388 | 152 ms |
 
+## A slow holder
+
+A chain is as slow as its slowest holder, whereas a destination that decodes prefers the sources that have answered it. These are the seconds of an idle
+repair on 14 simulated servers, one of which has a slower link. Each figure is one deterministic run.
+
+| That link's rate | Decoding at the destination | Partial sums | Partial sums of the first k sources that answer an empty Get |
+|---|---|---|---|
+| 1 | 2.1 | 2.5 | 3.0 |
+| 1/4 | 2.6 | 6.5 | 4.6 |
+| 1/10 | 7.2 | 15.0 | 10.7 |
+| 1/30 | 19.4 | 53.1 | 32.6 |
+
+The empty Gets were not kept. They also lowered the share of the links from 0.40 to 0.35 after the loss of two servers under a saturating survey.
+
 ## The demoted server
 
 The guess had been that a repair gets a healthy server demoted while it saturates the links. The manager already ignored links during a repair.
