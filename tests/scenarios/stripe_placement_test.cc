@@ -223,7 +223,7 @@ TEST_F(StripePlacementTest, NearlyAllServersTakePartInARebuild) {
   cluster->add_message_observer([sources](const MessageView& message) {
     if (message.source.starts_with("server") &&
         std::ranges::any_of(message.header.fragment_requests().requests(),
-                            &wire::FragmentRequest::has_get)) {
+                            &wire::FragmentRequest::has_sum)) {
       sources->insert(message.destination);
     }
   });
