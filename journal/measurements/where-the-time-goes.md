@@ -119,3 +119,45 @@ Right after the second run. Each run had a new, empty cluster, lasted 16 s and h
 
 **A commit takes as long as a stripe at every load:** 17 against 18 ms, 29 against 33, and 56 against 63. It carries a thousandth of the bytes, and needs about 6 ms. Commits queue behind
 fragments, as [commit-latency.md](../decisions/commit-latency.md) shows.
+
+[The commit's latency](../decisions/commit-latency.md) separates these causes.
+
+## 84aeef68: half of the survey, paced, with overlapping sets and partial sums
+
+Questions: does a paced survey keep its rate and its read delay up to 85% full, and how fast does the new repair run beside it? Neither needs the full size, so each machine has the load of
+the 2 TB survey on half of the machines: 64 servers, 200 writers on 13 machines, 20 readers on 20, 1 TB at 3.2 GB/s. One run. **The hosts were noisy,** and the writer machines had half of the earlier raw rate.
+
+The primary and a backup of one group were killed after 160 s. All managers and servers were killed after 342 s and started 3 s later, while two writer machines still ran.
+The readers verified every byte, without an error, and `holes` then passed in 12.6 s.
+
+| | Writers | Servers | Readers |
+|---|---|---|---|
+| Raw rate in all, GB/s | 6.5, sending | 19.3, with both directions busy | 9.3, receiving |
+| Least time, s | 192; **313** at the pace; 371 on the slowest machine | 65 | 107 |
+| Half of the machines, 90% and the last had finished, s | 316, 356, **389** | | 354, 388, 389 |
+| Median machine up to 356 s, % of the time: computing (SeamFS alone) | 36 (18) | 38 (17) | 29 (8) |
+| Its CPU was stolen (ninth decile) | 14 (22) | 10 (27) | 10 (26) |
+| Sending, receiving, as % of its raw rate | 73, 0 | 18, 22 | 0, 31 |
+| On disk | 0 | 24 | 0 |
+| Waiting | 83 in fsync, more for the stripe than for commits | For requests | For the writers |
+| Why the last was last | A slower machine, whose link was full: 253 MB/s against the median's 393 | | It followed that machine |
+
+| Single requests, ms | p50 | p99 | Longest |
+|---|---|---|---|
+| fsync | 73 | 210 | **1,127** on the 11 machines that ended before the restart, and 10,702 across it |
+| Stripe | 48 | 147 | 1,275 |
+| Commit | 17 | 86 | 10,469 |
+| Write to read | 124 | **1,778** | 23,060 |
+
+- The job took 1.24 times its paced duration, and 1.05 times what the slowest writer machine's link allows.
+- Each 10 s of the first 310 saved **2.9 to 3.3 GB/s**. Those after the two kills saved 3.1. The median server ended 84% full.
+- The managers demoted a server 26 times, and marked one running server down. Status was Degraded long before the kills.
+- **Repair is the miss.** It began after the timeout of 60 s, and wrote 8.9 GB in the next 116 s, at 135 MB/s in the end. 36 of 51 sets still lacked fragments. A 26th of the link capacity that the
+  survey left is 590 MB/s. The simulator reaches its aim on equal servers. The cause is not measured: the pacer may stay at its guaranteed share while latencies are noisy, and
+  [a slow holder delays a partial sum](../../docs/known-issues.md#scale). The a1a6cb4 run above repaired twice as many bytes in 41 s, on twice as many quiet servers.
+- A second verification after the restart read 555 GB before it was stopped. It had begun too early, and reported only records of the last writer machine, which were not written yet.
+
+## Power loss
+
+3 managers, 8 servers and 2 client machines of 2 vCPUs, with 84aeef68. Twenty writers synced every 32 records, and twenty each record. All machines lost power at once in mid-survey, three times,
+which dropped every write that had not been synced. After each restart, `--verify --saved-log` found every saved byte: 3.1, 0.9 and 0.5 GB. The first files were still whole after the third loss.

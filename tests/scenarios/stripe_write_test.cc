@@ -81,10 +81,14 @@ size_t count_paced_stripes() {
     const ByteRange range = get_record_range(2 * index);
     EXPECT_TRUE(write_range(scenario.files[0], range));
     if (!read || read->is_finished()) {
-      if (read) EXPECT_EQ(read->wait_for_result(), make_bytes(read_range));
+      if (read) {
+        EXPECT_EQ(read->wait_for_result(), make_bytes(read_range));
+      }
       read = scenario.files[1].start_read(read_range = range);
     }
-    if (index % 32 == 31) EXPECT_TRUE(scenario.files[0].sync());
+    if (index % 32 == 31) {
+      EXPECT_TRUE(scenario.files[0].sync());
+    }
     scenario.cluster.run_for(3100us);
   }
   return scenario.stripes.size();
