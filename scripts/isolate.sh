@@ -10,7 +10,8 @@ repository=$(realpath "$(dirname "$0")/..")
 
 TMPDIR=$(mktemp -d -t seamfs-test.XXXXXX)
 export TMPDIR SEAMFS_DISK_DIRECTORY=$TMPDIR
-export ASAN_OPTIONS="log_path=$TMPDIR/sanitizer:${ASAN_OPTIONS:-}"
+# A suite has a hundred processes, whose default quarantines of 256 MB would exhaust the memory.
+export ASAN_OPTIONS="log_path=$TMPDIR/sanitizer:quarantine_size_mb=96:${ASAN_OPTIONS:-}"
 export TSAN_OPTIONS="log_path=$TMPDIR/sanitizer:suppressions=$repository/tests/tsan-suppressions.txt"
 export UBSAN_OPTIONS="log_path=$TMPDIR/sanitizer:print_stacktrace=1"
 

@@ -16,7 +16,7 @@ if [[ $preset == test ]]; then
   test_directory=tests
   excluded_marker=none
 else
-  worker_count=$((core_count > 3 ? core_count * 2 / 3 : 0))  # Each takes up to 8 GB of memory.
+  worker_count=$((core_count > 3 ? core_count / 2 : 0))  # Each takes up to 8 GB of memory.
   export PYTEST_TIMEOUT=600
   # The Python interpreter cannot load an instrumented libseamfs.so.
   test_directory=tests/cluster

@@ -75,3 +75,6 @@ At 1,040 clients, 300 servers and 2,400 groups, an idle cluster sent 303,580 fra
 client, a 3 s idle interval has 95,680 frames/s, and a record under load costs 7.50 frames in place of
 8.56. The manager sends 143 MB of map snapshots at the start and after each failover, because a
 subscriber cannot say which revision it already has. That is unchanged.
+
+`--mode beyond --seed 71053` fails on ad192c50 with an `EIO` that looks right. A stripe was acknowledged with five of its six fragments, and three servers then returned with old disks.
+`DiskSwapper::swap_disk` excuses only the loss of more servers than the stripe has parity fragments. The checker is not corrected yet.
