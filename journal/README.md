@@ -442,6 +442,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: tests
 
+- [An append that a test expected to wait had already ended](bugs/tests/append-did-not-wait.md)
 - [Bounding the checkers' excuses](bugs/tests/checker-excuses.md)
 - [Independent review of the checkers and of the changed tests](bugs/tests/excuse-review.md)
 - [Fault tests on real processes: design and findings](bugs/tests/fault-test-findings.md)

@@ -66,3 +66,22 @@ Sorting through one mount was not examined. Connecting and the first write took 
 | Relearning, while the search for periods was unchanged | 6.4 requests for each record in the simulator | The 16 repeated writes must be irregular: 0.10 |
 | Predicted writes stay out of the history | 0.08 requests, but 16 equally spaced channels were not learned | Replaced by the previous line |
 | A backlog starts only if no pattern expects the write | An old guess expected it without a lease: 0.072 round trips for each record | A backlog outranks a guess: 0.017 |
+
+## On an idle machine
+
+`bench/irregular.py` with 32 cores, 16 servers on tmpfs, 100 writers and 8 GB, on loopback. The two commits alternated three times. The old one has the benchmark and none of the changes to leases
+or [small writes](small-writes.md). A run was stopped after 170 s, which the old one reached once in the backlog and once in the sort. One run of the new one failed in the corrections.
+
+| Saved GB/s | 9c5245aa | 98476e56 | Its share of the survey |
+|---|---|---|---|
+| Survey | 2.50, 3.18, 3.11 | 3.15, 3.24, 3.15 | |
+| Backlog | 0.14 | **3.03, 2.61** | 0.95, 0.87 |
+| Corrections | 2.22, 2.48, 2.34 | 2.31, 2.20 | 0.73, 0.71 |
+| Sort | 1.18, 1.47 | **2.29, 2.41** | 0.73, 0.87 |
+| A new stride every 4 rows | 1.26, 1.10, 1.25 | **1.57, 1.55** | 0.49, 0.51 |
+| No pattern | 1.59, 1.60, 1.56 | 1.67, 1.39 | 0.52, 0.47 |
+| A file for each shot | 1.66, 1.87 | 1.76, 1.59 | 0.56, 0.57 |
+| An fsync for each record | 0.45, 0.53 | 0.60, 0.53 | 0.19, 0.18 |
+
+The last four miss their aims of 0.7, and 0.5 for the last. The first two of them still need a lease round trip for each record. An fsync for each record costs the servers 18 to 20 core-seconds
+for each GB, against 5.5.

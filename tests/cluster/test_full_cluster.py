@@ -41,8 +41,11 @@ def test_survey_waits_for_compaction_of_deleted_file(private_cluster):
     assert (mount / "kept").read_bytes().startswith(block * saved_count)
 
 
-def write_refused_bytes(cluster, path):
-    """Fills `cluster` with the reservation "reserved", then writes 3 MiB to `path`."""
+def write_refused_bytes(cluster, path, is_still_full=lambda: True):
+    """Fills `cluster` with the reservation "reserved", then writes 3 MiB to `path`.
+
+    Repeats that until the write is refused and `is_still_full()` holds afterwards.
+    """
     run_seamfs("reserve", cluster.client_file, "reserved", get_free_bytes(path.parent) - 4 * MIB)
     filler_mount = cluster.mount()
 
@@ -54,7 +57,8 @@ def write_refused_bytes(cluster, path):
             path.write_bytes(b"r" * 3 * MIB)
         except OSError as error:
             assert error.errno == errno.ENOSPC, error
-            return True
+            if is_still_full():
+                return True
         os.truncate(path, 0)  # A server that was down during the fill has returned with space.
         return False
 
@@ -115,18 +119,28 @@ def test_failed_sync_fails_every_request_of_a_batch(private_cluster, small_mount
 
 def test_truncate_passes_an_append_that_waits_for_space(private_cluster, small_mount, tmp_path):
     appender, other = (private_cluster.mount() / "file" for _ in range(2))
-    write_refused_bytes(private_cluster, small_mount / "file")
-    # The append needs the range of the writer's refused bytes.
     record = os.urandom(512)
     source = tmp_path / "record"
     source.write_bytes(record)
     command = ["dd", f"if={source}", f"of={appender}", "oflag=append", "conv=notrunc"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, env={"LC_ALL": "C"}) as process:
+    process = None
+
+    def start_waiting_append():
+        """The append needs the range of the writer's refused bytes, which may still find space."""
+        nonlocal process
+        process = subprocess.Popen(command, stderr=subprocess.PIPE, env={"LC_ALL": "C"})
         try:
-            time.sleep(3)
-            subprocess.run(["truncate", "--size=0", other], check=True, timeout=60)
-            errors = process.communicate(timeout=120)[1]
-        finally:
+            process.communicate(timeout=3)
+        except subprocess.TimeoutExpired:
+            return True
+        return False
+
+    try:
+        write_refused_bytes(private_cluster, small_mount / "file", start_waiting_append)
+        subprocess.run(["truncate", "--size=0", other], check=True, timeout=60)
+        errors = process.communicate(timeout=120)[1]
+    finally:
+        if process is not None:
             process.kill()
     # The disks stay full, so the append is saved only if the truncate has freed enough.
     if process.returncode == 0:
