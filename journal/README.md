@@ -447,6 +447,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Independent review of the checkers and of the changed tests](bugs/tests/excuse-review.md)
 - [Fault tests on real processes: design and findings](bugs/tests/fault-test-findings.md)
 - [Tests of set-ID bits and moved directories failed after a stall](bugs/tests/mount-tests-depend-on-timeouts.md)
+- [The checker rejected a loss in a group that kept one of four members](bugs/tests/one-of-four-members-remains.md)
 - [Recovery tests assumed prompt servers and one leading manager](bugs/tests/recovery-tests-assume-timely-nodes.md)
 - [The sanitized suites exhausted the memory together](bugs/tests/sanitized-suites-exhaust-memory.md)
 - [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)

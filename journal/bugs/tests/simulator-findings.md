@@ -76,5 +76,5 @@ client, a 3 s idle interval has 95,680 frames/s, and a record under load costs 7
 8.56. The manager sends 143 MB of map snapshots at the start and after each failover, because a
 subscriber cannot say which revision it already has. That is unchanged.
 
-`--mode beyond --seed 71053` fails on ad192c50 with an `EIO` that looks right. A stripe was acknowledged with five of its six fragments, and three servers then returned with old disks.
-`DiskSwapper::swap_disk` excuses only the loss of more servers than the stripe has parity fragments. The checker is not corrected yet.
+`--mode beyond --seed 71053` failed on ad192c50 with a correct `EIO`. A stripe was acknowledged with five of its six fragments, and three servers then returned with old disks.
+The checker excused only more swapped servers than parity fragments. With three parity fragments, it now also excuses three servers if a referenced stripe lacks one fragment at that swap.

@@ -99,10 +99,7 @@ void DiskSwapper::swap_disks() {
 
 void DiskSwapper::swap_disk(TargetId target) {
   swapped_servers_.insert(get_server_id(target));
-  if (swapped_servers_.size() > cluster_.get_options().manager.stripes.parity_count &&
-      !parity_excess_time_) {
-    parity_excess_time_ = cluster_.get_time();
-  }
+  if (!parity_excess_time_ && may_exceed_parity()) parity_excess_time_ = cluster_.get_time();
   store_disk(target);
   const std::vector<StoredDisk>& disks = stored_disks_.at(target);
   if (disks.size() == 1 || random_.draw_boolean(0.35)) {
@@ -120,6 +117,44 @@ void DiskSwapper::swap_disk(TargetId target) {
   SEAMFS_COVER("fault.beyond_earlier_disk");
   cluster_.print_trace("FAULT earlier disk target={} index={}", target, index);
   cluster_.get_disk(target).restore_image(disks[index].image);
+}
+
+// With three or more parity fragments, a stripe is acknowledged before its last fragment. Until
+// that one is stored, the stripe tolerates one swapped server less.
+bool DiskSwapper::may_exceed_parity() const {
+  const uint32_t parity_count = cluster_.get_options().manager.stripes.parity_count;
+  if (swapped_servers_.size() > parity_count) return true;
+  if (swapped_servers_.size() < parity_count || parity_count < 3) return false;
+
+  StripeAddresses referenced_stripes;
+  std::map<stripe::StripeAddress, std::set<uint32_t>> fragment_indexes;
+  std::map<stripe::StripeAddress, uint32_t> widths;
+  const auto add_fragments = [&](const StoredDisk& disk) {
+    for (const auto& [address, shape] : disk.fragments) {
+      fragment_indexes[address].insert(shape.index);
+      widths[address] = shape.get_width();
+    }
+  };
+  const auto add_references = [&](const StoredDisk& disk) {
+    for (const StripeAddresses& addresses : disk.referenced_stripes) {
+      referenced_stripes.insert(addresses.begin(), addresses.end());
+    }
+  };
+  for (const TargetId target : list_targets(cluster_)) {
+    const StoredDisk disk =
+        read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
+    add_fragments(disk);
+    add_references(disk);
+  }
+  // A fragment on a removed disk is already counted in `swapped_servers_`.
+  for (const auto& [target, disks] : stored_disks_) {
+    if (!swapped_servers_.contains(get_server_id(target))) continue;
+    add_fragments(disks.back());
+    add_references(disks.back());
+  }
+  return std::ranges::any_of(referenced_stripes, [&](const stripe::StripeAddress& address) {
+    return fragment_indexes[address].size() + 1 == widths[address];
+  });
 }
 
 void DiskSwapper::store_disk(TargetId target) {

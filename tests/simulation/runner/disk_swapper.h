@@ -49,6 +49,7 @@ class DiskSwapper {
   void swap_disks();
   void swap_disk(TargetId target);
   void store_disk(TargetId target);
+  [[nodiscard]] bool may_exceed_parity() const;
   [[nodiscard]] Age get_age(TargetId target, const StoredDisk& disk) const;
   // Returns the group for which it has mounted a disk.
   std::optional<GroupId> return_disk_of_group(const std::vector<wire::WaitingGroup>& groups,

@@ -27,11 +27,8 @@ class MetadataLoss {
       SEAMFS_RETURN_IF_ERROR(change_files_and_servers());
       replace_store();
       SEAMFS_RETURN_IF_ERROR(recover_cluster());
-      if (const std::set<GroupId> lost_groups = list_groups_without_disk(); !lost_groups.empty()) {
-        SEAMFS_COVER("fault.beyond_filled_disks_removed");
-        operator_.accept_loss();
-        SEAMFS_RETURN_IF_ERROR(files_.connect_client());
-        return files_.check_files(lost_groups);
+      if (const std::set<GroupId> lost_groups = list_lost_groups(); !lost_groups.empty()) {
+        return accept_loss_and_check_files(lost_groups);
       }
       // A group of two waits if one of them was a blank disk that has been removed again.
       if (has_used_blank_disks_ && !cluster_.wait_for_full_replication(10s))
@@ -125,16 +122,37 @@ class MetadataLoss {
     });
   }
 
-  // A group can move to three blank disks, which are then all removed. That destroys its data.
-  [[nodiscard]] std::set<GroupId> list_groups_without_disk() const {
+  [[nodiscard]] int count_remaining_disks(const wire::Group& group) const {
     const auto is_removed = [this](const wire::Member& member) {
       return member.disk_id() != 0 && removed_disks_.contains(member.disk_id());
     };
+    return group.in_sync_size() -
+           static_cast<int>(std::ranges::count_if(group.in_sync(), is_removed));
+  }
+
+  // A group can move to blank disks, which are then all removed. That destroys its data. If one of
+  // four members remains, it has the data but cannot prove that it has every write (R6).
+  [[nodiscard]] std::set<GroupId> list_lost_groups() const {
     std::set<GroupId> groups;
     for (const auto& [id, group] : cluster_.get_map().groups) {
-      if (std::ranges::all_of(group.in_sync(), is_removed)) groups.insert(id);
+      const int required_count = group.in_sync_size() == 4 ? 2 : 1;
+      if (count_remaining_disks(group) < required_count) groups.insert(id);
     }
     return groups;
+  }
+
+  // If each of `lost_groups` has kept a disk, a salvage must return every size and saved record.
+  Status accept_loss_and_check_files(const std::set<GroupId>& lost_groups) {
+    SEAMFS_COVER("fault.beyond_filled_disks_removed");
+    const bool is_data_intact = std::ranges::all_of(lost_groups, [this](GroupId id) {
+      return count_remaining_disks(cluster_.get_map().groups.at(id)) > 0;
+    });
+    operator_.accept_loss();
+    SEAMFS_RETURN_IF_ERROR(files_.connect_client());
+    SEAMFS_RETURN_IF_ERROR(files_.check_files(lost_groups));
+    if (!is_data_intact) return {};
+    operator_.salvage_files({});
+    return files_.check_files(lost_groups, /*is_salvaged=*/true);
   }
 
   void schedule_store_return(SimulatedMetadata::Contents contents) {

@@ -62,8 +62,8 @@ Status SavedFiles::truncate_file(ScriptedFile& handle, File& file) {
   return handle.truncate(file.size);
 }
 
-Status SavedFiles::check_files(const std::set<GroupId>& lost_groups) {
-  for (File& file : files_) SEAMFS_RETURN_IF_ERROR(check_file(file, lost_groups));
+Status SavedFiles::check_files(const std::set<GroupId>& lost_groups, bool is_salvaged) {
+  for (File& file : files_) SEAMFS_RETURN_IF_ERROR(check_file(file, lost_groups, is_salvaged));
   return {};
 }
 
@@ -88,7 +88,7 @@ void SavedFiles::restore_name(const File& file, const std::string& found_name) {
   }
 }
 
-Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) {
+Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups, bool is_salvaged) {
   if (!look_up(kRootInode, file.name)) restore_name(file, std::to_string(file.inode));
   auto inode = look_up(kRootInode, file.name);
   if (get_error_code(inode) == ENOENT) {
@@ -106,7 +106,7 @@ Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) 
   const bool is_size_lost = std::ranges::any_of(
       layout.list_all_groups(), [&](GroupId group) { return lost_groups.contains(group); });
   if (const auto size = handle.get_size();
-      size != file.size && !(is_size_lost && get_error_code(size) == EIO)) {
+      size != file.size && !(is_size_lost && !is_salvaged && get_error_code(size) == EIO)) {
     return make_violation("wrong size after a metadata loss\n  {} inode={} expected={}: {}",
                           file.name, file.inode, file.size,
                           size ? std::to_string(*size) : size.error().message);
@@ -115,8 +115,8 @@ Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups) 
     const auto bytes = handle.read({offset, offset + expected.size()});
     if (bytes == (offset < file.size ? expected : "")) continue;
     const bool needs_size = expected.front() == '\0';
-    const bool is_lost =
-        lost_groups.contains(layout.get_group(offset)) || (needs_size && is_size_lost);
+    const bool is_lost = (!is_salvaged && lost_groups.contains(layout.get_group(offset))) ||
+                         (needs_size && is_size_lost);
     if (is_lost && get_error_code(bytes) == EIO) continue;
     return make_violation("wrong bytes after a metadata loss\n  {} inode={} offset={}: {}",
                           file.name, file.inode, offset,

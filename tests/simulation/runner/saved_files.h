@@ -17,8 +17,8 @@ class SavedFiles {
   Status change_file();
   // Each file must be whole. Only an unlinked one may be absent. Moves files out of lost+found.
   // EIO is accepted for a record in one of `lost_groups`, and for the size and the truncated
-  // records of a file that has such a group.
-  Status check_files(const std::set<GroupId>& lost_groups = {});
+  // records of a file that has such a group. With `is_salvaged`, only for the truncated records.
+  Status check_files(const std::set<GroupId>& lost_groups = {}, bool is_salvaged = false);
 
  private:
   struct File {
@@ -33,7 +33,7 @@ class SavedFiles {
   Status truncate_file(ScriptedFile& handle, File& file);
   Result<wire::Inode> look_up(InodeId parent, const std::string& name);
   void restore_name(const File& file, const std::string& found_name);
-  Status check_file(File& file, const std::set<GroupId>& lost_groups);
+  Status check_file(File& file, const std::set<GroupId>& lost_groups, bool is_salvaged);
 
   SimulatedCluster& cluster_;
   Random& random_ = cluster_.get_random();
