@@ -391,6 +391,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A pending truncate outlived its caller's lock](bugs/sessions/truncate-outlives-its-lock.md)
 - [Two broken links hid a write in a small cluster](bugs/sessions/two-broken-links.md)
 - [A waiting read returned a torn record](bugs/sessions/waiting-read-keeps-old-chunk.md)
+- [A write released its own lease](bugs/sessions/write-released-its-own-lease.md)
 - [Reads miss the writes of a client that misses half of the running servers](bugs/sessions/writer-misses-half-of-the-servers.md)
 
 ## Bugs: space

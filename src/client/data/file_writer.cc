@@ -63,8 +63,9 @@ bool FileWriter::try_write(ExtentList& extents) {
       !context_.budget.make_space(get_memory_bytes(extents))) {
     return false;
   }
-  lease_prefetcher_.observe_write(range, true);
   for (Extent& extent : extents) cache_.write(charge_extent(context_.budget, std::move(extent)));
+  // This may end an idle stream, whose leases then remain only for bytes in the cache (L2).
+  lease_prefetcher_.observe_write(range, true);
   record_write(range);
   return true;
 }
@@ -124,9 +125,11 @@ void FileWriter::start_write(Write write) {
   const bool is_renewed = context_.gate.try_pass(layout_, range);
   if (is_renewed && is_leased && write.hole_check == HoleCheck::kNone &&
       !cache_.overlaps_append(range)) {
-    if (is_predictable) lease_prefetcher_.observe_write(range, true);
-    commit_write(write);
-    return;
+    if (!is_predictable) return commit_write(write);
+    for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
+    lease_prefetcher_.observe_write(range, true);  // After the cache, as in try_write().
+    record_write(range);
+    return write.callback({});
   }
   write.id = next_write_id_++;
   const WriteKey key = write.get_key();

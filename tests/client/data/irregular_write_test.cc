@@ -182,5 +182,19 @@ TEST_F(IrregularWriteTest, UnusedSpeculationIsReleased) {
   EXPECT_EQ(cluster.get_client(0).get_statistics().revokes, 0);
 }
 
+TEST_F(IrregularWriteTest, WriteThatEndsAnIdleStreamKeepsItsLease) {
+  for (uint64_t slot = 0; slot < 1500; ++slot) write_record(0, slot);
+  ASSERT_TRUE(files[0].sync());
+  // These slots are under the sequential stream's leases, but too far ahead to continue it.
+  for (uint64_t index = 0; index < 2200; ++index) {
+    const uint64_t offset = 1600 * kSlotBytes + 2 * index;
+    ASSERT_TRUE(files[0].write(offset, "x"));
+    expected.resize(offset);
+    expected += 'x';
+  }
+  EXPECT_TRUE(files[0].sync());
+  EXPECT_TRUE(files[1].read({0, expected.size()}) == expected);
+}
+
 }  // namespace
 }  // namespace seamfs::simulation
