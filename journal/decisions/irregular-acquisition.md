@@ -70,7 +70,7 @@ Sorting through one mount was not examined. Connecting and the first write took 
 ## On an idle machine
 
 `bench/irregular.py` with 32 cores, 16 servers on tmpfs, 100 writers and 8 GB, on loopback. The two commits alternated three times. The old one has the benchmark and none of the changes to leases
-or [small writes](small-writes.md). A run was stopped after 170 s, which the old one reached once in the backlog and once in the sort. One run of the new one failed in the corrections.
+or [small writes](small-writes.md). A run was stopped after 170 s, which the old one reached once in the backlog and once in the sort. One run of the new one failed in the corrections, probably by [a lost lease](../bugs/sessions/write-released-its-own-lease.md), which is fixed.
 
 | Saved GB/s | 9c5245aa | 98476e56 | Its share of the survey |
 |---|---|---|---|
