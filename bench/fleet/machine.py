@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs one machine's part of a survey on separate machines.
 
-Every machine runs `start`, and then `survey`, with the same arguments except --index. The hosts are
-the managers, the servers, the writer machines and the reader machines, in this order.
-report.py summarizes their output directories.
+Every machine runs the same commands with the same arguments except --index: `network`, `start` and
+`survey`, and for a crash test `kill`, `start` and `verify`. The hosts are the managers, the
+servers, the writer machines and the reader machines, in this order. report.py and plot.py summarize
+their output directories.
 """
 
 import argparse
@@ -11,8 +12,10 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -24,7 +27,8 @@ MANAGER_COUNT = 3
 SAMPLE_SECONDS = 2
 CPU_FIELDS = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 METRICS = ["flushes_total", "flush_microseconds_total"]
-METRICS += ["disk_writes_total", "disk_write_microseconds_total"]
+METRICS += ["disk_writes_total", "disk_write_microseconds_total", "rebuilt_fragment_bytes_total"]
+NETWORK_STEP_SECONDS = 17
 PROBE_INTERVAL_SECONDS = 0.05
 PROBE_PORT = 7499  # Nothing may listen on it.
 
@@ -46,6 +50,7 @@ class Machine:
         }
         roles = [(role, index) for role, n in self.role_counts.items() for index in range(n)]
         self.role, self.role_index = roles[options.index]
+        self.client_file = self.cluster_directory / "client.toml"
         self.node_file = self.cluster_directory / f"{self.role}-{self.role_index}" / "node.toml"
         self.round_trip_seconds: list[float] = []
 
@@ -57,6 +62,34 @@ class Machine:
             return subprocess.Popen(
                 list(map(str, arguments)), stdout=output, stderr=log, env=self.environment
             )
+
+    def query_cluster(self, command: str, *arguments: str) -> Any:
+        command_line = ["seamfs", command, str(self.client_file), *arguments, "--json"]
+        result = subprocess.run(
+            command_line, env=self.environment, stdout=subprocess.PIPE, check=False
+        )
+        return json.loads(result.stdout or "{}")
+
+    def measure_network(self) -> None:
+        """Measures servers among themselves, writers to servers, and servers to readers."""
+        servers = self.options.hosts[MANAGER_COUNT:][: self.options.servers]
+        readers = self.options.hosts[len(self.options.hosts) - self.role_counts["reader"] :]
+        program = [sys.executable, str(Path(__file__).parents[1] / "network_roofline.py")]
+        result_file = self.options.output / "network"
+        result_file.write_text("0 0")
+        for sender, receiver, hosts, measured_role in [
+            ("server", "server", servers, "server"),
+            ("writer", "server", servers, "writer"),
+            ("server", "reader", readers, "reader"),
+        ]:
+            end_time = time.monotonic() + NETWORK_STEP_SECONDS
+            if self.role in (sender, receiver):
+                index = self.role_index * len(hosts) // self.role_counts[sender]
+                arguments = ["--index", str(index), *(hosts if self.role == sender else [])]
+                rates = subprocess.check_output([*program, *arguments], text=True)
+                if self.role == measured_role:
+                    result_file.write_text(rates)
+            time.sleep(max(0.0, end_time - time.monotonic()))
 
     def format_cluster_file(self) -> str:
         addresses = [socket.gethostbyname(host) for host in self.options.hosts]
@@ -81,6 +114,32 @@ class Machine:
         if self.role in ("manager", "server"):
             process = self.start_program(["seamfs", self.role, self.node_file], "node")
             (self.options.directory / "pid").write_text(str(process.pid))
+
+    def kill_node(self) -> None:
+        """Kills the node, if it runs. A manager's etcd member ends with it."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            os.kill(int((self.options.directory / "pid").read_text()), signal.SIGKILL)
+
+    def kill_group_members(self) -> None:
+        """Kills the primary and one backup of the survey's first group at --kill-time."""
+        time.sleep(max(0.0, self.options.kill_time - 10 - time.time()))
+        group = self.query_cluster("layout", self.options.name)["groups"][0]
+        backup = min(set(group["in_sync_servers"]) - {group["primary_server"]})
+        if self.role_index in (group["primary_server"], backup):
+            time.sleep(max(0.0, self.options.kill_time - time.time()))
+            self.kill_node()
+            (self.options.output / f"{self.options.name}.killed").write_text(str(time.time()))
+
+    def record_status(self) -> None:
+        with open(self.options.output / f"{self.options.name}.status", "w", buffering=1) as output:
+            while time.time() < self.options.end_time:
+                status = self.query_cluster("status")
+                status["down_servers"] = [
+                    server["id"] for server in status.pop("servers", []) if server["state"] != "up"
+                ]
+                status.pop("group_servers", None)
+                print(json.dumps({"time": time.time(), **status}), file=output)
+                time.sleep(SAMPLE_SECONDS)
 
     def read_node_ticks(self) -> int | None:
         try:
@@ -146,7 +205,7 @@ class Machine:
         )
         return self.start_program(
             [
-                *("seamfs", "bench", "survey", self.cluster_directory / "client.toml", "--json"),
+                *("seamfs", "bench", "survey", self.client_file, "--json"),
                 *("--writers", self.options.writers, "--readers", self.options.readers),
                 *(f"--{self.role}-slice", f"{begin}:{end}", "--file", self.options.name),
                 *("--start-time", self.options.start_time, *self.options.survey_options.split()),
@@ -159,6 +218,10 @@ class Machine:
         if self.role in ("writer", "reader") and getattr(self.options, f"{self.role}s") > 0:
             self.start_slice()
         threading.Thread(target=self.probe_round_trips, daemon=True).start()
+        if self.options.index == 0:
+            threading.Thread(target=self.record_status, daemon=True).start()
+        if self.role == "server" and self.options.kill_time:
+            threading.Thread(target=self.kill_group_members, daemon=True).start()
         with open(self.options.output / f"{self.options.name}.samples", "w", buffering=1) as output:
             print(json.dumps({"role": self.role, "cores": os.cpu_count()}), file=output)
             for sample_time in range(
@@ -166,6 +229,19 @@ class Machine:
             ):
                 time.sleep(max(0.0, sample_time - time.time()))
                 print(json.dumps(self.read_counters(), separators=(",", ":")), file=output)
+
+    def verify_survey(self) -> None:
+        """Each writer and reader machine verifies its share of the file."""
+        index = self.options.index - MANAGER_COUNT - self.options.servers
+        if not 0 <= index < self.options.readers:
+            return
+        arguments = [
+            *("seamfs", "bench", "survey", self.client_file, "--json", "--verify"),
+            *("--writers", self.options.writers, "--readers", self.options.readers),
+            *("--reader-slice", f"{index}:{index + 1}", "--file", self.options.name),
+            *self.options.survey_options.split(),
+        ]
+        sys.exit(self.start_program(arguments, f"{self.options.name}-verify").wait())
 
 
 def main() -> None:
@@ -178,6 +254,9 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="absolute; for the data")
     parser.add_argument("--output", type=Path, required=True, help="directory for the results")
     commands = parser.add_subparsers(required=True)
+
+    network = commands.add_parser("network", help="measure the raw TCP rates")
+    network.set_defaults(function=Machine.measure_network)
 
     start = commands.add_parser("start", help="configure the machine, and start its node")
     start.add_argument("--set", action="append", default=[], help="a line of cluster.toml")
@@ -192,7 +271,18 @@ def main() -> None:
     survey.add_argument("--end-time", type=int, required=True, help="of the sampling")
     survey.add_argument("--interface", required=True, help="the network interface to sample")
     survey.add_argument("--survey-options", default="", help="further ones of `bench survey`")
+    survey.add_argument("--kill-time", type=int, help="of two servers of one of the file's groups")
     survey.set_defaults(function=Machine.run_survey)
+
+    kill = commands.add_parser("kill", help="kill the machine's node")
+    kill.set_defaults(function=Machine.kill_node)
+
+    verify = commands.add_parser("verify", help="verify a finished survey")
+    verify.add_argument("--name", required=True)
+    verify.add_argument("--writers", type=int, default=400)
+    verify.add_argument("--readers", type=int, required=True, help="one for each client machine")
+    verify.add_argument("--survey-options", default="", help="further ones of `bench survey`")
+    verify.set_defaults(function=Machine.verify_survey)
 
     options = parser.parse_args()
     options.function(Machine(options))
