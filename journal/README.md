@@ -34,6 +34,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Keeping every disk near the median fill](decisions/even-fill.md)
 - [Extended attributes and hard links](decisions/extended-attributes-and-hard-links.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
+- [What the fault campaign checks and excuses](decisions/fault-campaign.md)
 - [The state of files outside the snapshot](decisions/file-state-table.md)
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
@@ -81,6 +82,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Keeping an absent client's records](decisions/session-suspension.md)
 - [Two sockets for each server, and reports only to used groups](decisions/shared-sockets.md)
 - [Servers verify a file's layout](decisions/signed-layouts.md)
+- [What a run of the simulator does and checks](decisions/simulator-runs.md)
 - [Detecting slow targets](decisions/slow-targets.md)
 - [Small writes: combined at the primary, and converted behind the writers](decisions/small-writes.md)
 - [A ledger for each disk's space](decisions/space-ledger.md)

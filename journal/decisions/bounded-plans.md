@@ -32,3 +32,25 @@ four cores of a busy machine, etcd on tmpfs, one run each.
 | Clients' updates within a third of a core | 0.90 | 0.40 | 0.86 |
 
 The wrong guess was that the planner and the subscribers were all that mattered. The two scans cost more than both.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Placement
+
+New groups are assigned round-robin over a ring of the targets, with their backups at most four
+positions from the primary, and from 16 targets on also from each other, which gives a target eight peers. Afterwards the planner moves as
+little as it can: it replaces targets that are out, draining or so slow that they count as failed, distributes replicas in proportion to
+[capacity](../../docs/internals/space.md), and evens out the preferred primaries. It prefers moves that add no new peers. It extends groups of three when the cluster is large enough, also after an upgrade. It does
+not balance while a server is down and not yet out.
+
+Elections are part of the map update that changes a target. Above 256 groups, plans of `targets` run on another thread, on a copy of the map. The leader
+drops the changes whose group or targets have changed meanwhile, and plans again. A plan replaces at most 1,024 replicas and changes
+about 256 preferred primaries. Balancing and the growth of groups keep at most 8 copies per target in progress, and 256 in all.
+
+A group whose other holders are all down cannot commit, so one of them is replaced at once. If it returns
+before its replacement is complete, the copy is cancelled. If no other target can take the copy, a draining or slow one does.
+
+Consecutive groups have different preferred primaries. A primary moves to the preferred target only
+when all targets are in sync.

@@ -43,3 +43,18 @@ took 0.77 to 0.84 s of user time before, and 0.94 to 1.01 s after, in three alte
 
 A read, copy or replacement of a whole chunk still has steps that handle all of its extents. Recovery
 reads the index under the lock of its own disk, which does not serve yet.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Work under the runtime lock
+
+After recovery, the index is read from disk only on worker threads. An operation first runs its
+queries as a **probe**, which sees only what is in memory. After a miss it waits for the rows, and
+the later appends and reads of its group wait behind it. Callers of the store's synchronous queries
+do the same through `Store::query_or_load`.
+
+A background step visits at most 128 chunks or 4,096 extents. A read of a fragmented chunk also takes
+such steps, and joins adjacent extents of one writer. These reads are admitted at a million extents a
+second, while other reads pass them. The largest single step handles one chunk's extents.

@@ -38,3 +38,27 @@ stored elsewhere, in the seconds before its groups have moved.
 
 The planner assumes that a disk's groups are of equal size. A single group above 11% of its destination can be
 moved there, be evacuated and be moved again.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### As a disk fills
+
+A disk's **available** space is what is free or can be reclaimed, less the [reserve](storage-layout.md#space) for
+compaction. Its **margin** is 4% of its stored and available bytes, and at least 128 MiB or, on a disk below
+1,280 MiB, a tenth of the capacity.
+
+| Available margins | Large disk | From here on |
+|---|---|---|
+| 4 | 16% | Balancing moves no groups to it. |
+| 2.5 | 10% | `seamfs status` and an alert name it as nearly full. |
+| 2 | 8% | Its weight is 0, so writers choose other disks, unless a third of all disks, and at least two, are as full. The weight returns at 2.5, or at 2 while stripes are being collected. |
+| 1.5 | 6% | It refuses the fragments of new stripes. |
+| 1.25 | 5% | Its groups move, a quarter at a time, to disks that stay above 4. |
+| 1 | 4% | Rebuilds, repairs and drains onto it wait, unless a group cannot serve without them. |
+| 0 | 0% | Its groups refuse inline bytes. They still accept references, reads, truncates and deletions. |
+
+A client writes inline what it cannot write as a stripe, and the reverse. A write fails with `ENOSPC` only if
+both are refused. Without stripes, a disk that fills faster than its groups can move fails their writes.
+`statfs` counts the space above two margins.

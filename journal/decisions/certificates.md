@@ -20,3 +20,14 @@ release that writer's leases or close its session, and so destroy its unsaved by
 read-only sessions.
 
 The cost of the check for each message was not measured.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Certificates
+
+Keys are ECDSA P-256, with file mode 0600. A node trusts only its cluster's authority. The subject's
+`OU` is the role: `client`, `reader`, `server`, `manager` or `admin`. The connecting side checks the role of its
+peer; host names are not checked. A node verifies its own certificate at start, and a peer's at each
+handshake. Managers and servers check permissions and revocations for each message.

@@ -46,3 +46,19 @@ The simulator found each of these as "zeros where the file never had a hole" or 
 
 A read that returns zeros now takes four round trips, two of them to every server. A read that finds
 all its bytes still takes one.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Cache
+
+The cache holds byte-exact extents of immutable buffers in four layers: dirty, in flight, refused and clean.
+A write is copied once, before the runtime lock is taken. A flush copies nothing. Acknowledged bytes
+are dropped, except under a [tail lease](tail-lease.md#a-writers-own-reads).
+
+`cache_bytes` covers each allocation that a cached slice keeps alive, 512 bytes per extent, and
+read-ahead in flight. When it is reached, clean bytes are evicted, oldest first, and then writes wait
+in order for flushes. A write larger than the whole cache is admitted alone. The bytes of a blocked
+write and the result of a running read belong to the caller and are not counted. A write that waits for a lease
+keeps the memory that it has reserved (C6).

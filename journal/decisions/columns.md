@@ -69,3 +69,30 @@ Both miss the target of 10 s. A primary runs each page's queries at least twice,
 
 Consecutive groups were neighbours on the ring of targets, so a file's 16 groups lay on about 20 of 128 servers. From 64 targets on, each new group is now 0.38 of the ring
 from the previous one. At 40 targets, that made a joining server exceed the planner's limit of 24 peers, with 26, so smaller rings are unchanged.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Bands and columns
+
+A file with spans is divided into **bands**: two of half the longest span, and then doubling five times, to 32 GiB. Band 0 has spans.
+Each other band has a **stride**, which is 0 for spans. Otherwise each row of that many bytes is divided into one **column** for each group, or
+fewer if a column would be under 1 MiB. A chunk belongs to the column of its first byte. A writer of that stride thus commits to one or two groups,
+and all primaries share the load at every moment. Files of format 3 have only band 0.
+
+The first client that needs a band decides it (B1):
+
+1. It asks the group of the file's first chunk. If that has a complete record, the band is known.
+2. Without a record there, it asks the other groups, in case the first one has been lost.
+3. It stores their stride, or else its own proposal, in the first group. A record is written once, so the first proposal wins.
+4. It copies the winner to all other groups, and marks the first record as complete. An accepted loss in any of them voids that mark.
+
+A writer proposes its stride if that has held for 12 rows and a quarter of the band's size, with 3/4 of its bytes in one slot of the row, and otherwise 0. It does so a quarter to half
+of a band ahead, or up to 3 s of its progress (B2). A reader proposes the previous band's stride, and only when a call needs the band.
+After a change of stride, an fsync commits to more groups until the decided bands end.
+
+A group keeps 16 bytes for each band as inline bytes of the file's **band table**, the inode with bit 61 set. It is replicated and repaired as
+a file is, no truncate reaches it, and the file's tombstone deletes it. Requests and manifests carry the strides of the bands that they touch.
+A primary refuses a request without them, and the collector treats such a manifest as damaged. Speculative leases, size queries and listings
+need no band: they go to all groups.

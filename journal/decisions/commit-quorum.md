@@ -76,3 +76,33 @@ Not waiting for it until it had nearly caught up was not enough, because its oth
 counts for commits from the last step on. If it falls behind to the limit, it gets a resync.
 
 Tails are in memory, so a member with a write that no survivor has, or a primary's restart, still needs the resync.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Commit
+
+`PrimaryReplica` is the primary's role. Its parts are `CommitTracker` (the commit point, without I/O),
+`BackupTable`, `TailRetention`, `GroupRecovery`, `InSyncUpdater` and `DamageHandler`.
+
+The primary gives a mutation the version `(lease_epoch, sequence)`, appends it to its store and
+sends it to the backups in parallel. Messages to one peer are batched per event, payloads are not
+copied, and a backup acknowledges the newest durable version once per batch of disk completions.
+While a group has over eight uncommitted mutations, those without inline bytes wait up to 1 ms for each other.
+
+A mutation is committed when it is durable on the primary and on a quorum of the in-sync set and of every set that the primary has
+requested at the current epoch, since any of them may be in the map by now. Each set spans two failure domains (R1). One
+that a change of labels has put into a single domain commits nothing until a member in another has joined. A read waits only for
+the version of its own chunk and for the group's last truncate.
+
+When one of four members fails, the other three go on without a pause, and then become the set. A second failure leaves two, which
+`seamfs status` reports as degraded. The primary requests a set with a lower `max_lagging_count` only once its members have caught up.
+
+Every member keeps in memory the mutations that some member may lack. This **tail** is resent after a broken connection, rolled forward
+after a failover, and sent in steps of 64 KiB to a member that returns, so none of these depends on the amount stored.
+
+| Committed mutations in the tails of all groups that a target leads | Effect |
+|---|---|
+| Over 64 MiB | They are no longer kept for members that have left the in-sync set, which then need a [resync](returning-servers.md#resync). |
+| Over 128 MiB | Commits wait for the slowest member. Lag removes only a [demoted](demotion-after-quorums.md#demoted-members) one. |

@@ -34,3 +34,17 @@ existed to avoid needless copies, and are deleted. The exceptions for saturation
   and their links carry three copies.
 
 Status said Unavailable because the old primary reported after a handover, and the new one before it. The old one now counts the group for 2 s more.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Demoted members
+
+`PrimaryState` treats a demoted member as unreachable in these cases, if the group can commit without it.
+
+| Group | Case |
+|---|---|
+| Four | It lags 1.5 s, a write awaits its space credit for 100 ms, or the tails are full and it is the slowest member. It stays out until its demotion ends. |
+| Three | It counts as failed, has a replacement, and a commit has waited 250 ms for it. |
+| Any | A new primary has waited 250 ms for it. A group of four only skips it in the recovery. |

@@ -56,3 +56,51 @@ The sixth was the known `ESTALE` of a rename whose earlier writes take 2 s. The 
 
 Some simulated tests of slow links pass or fail with their seed: eleven more bytes in an inode record made one fsync take 2,115 ms instead of 1,982, against a limit of 2,000.
 They are deterministic, but any change of a message can move them.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Scripts and suites
+
+| Script under `scripts/` | Runs |
+|---|---|
+| `test.sh [PRESET [SUITE...]]` | The suites below. The presets are `test`, `asan` (with UBSan) and `tsan`. Sanitizers omit the marker `loads_library`, ASan runs a quarter of each seed sweep, and TSan omits the single-threaded simulator and its scenarios |
+| `lint.sh` | clang-format, clang-tidy, ruff, mypy, and a check that some test disables each `SEAMFS_RULE`. clang-tidy skips the sources that have passed unchanged |
+| `fuzz.sh` | Each fuzz target for 20 s |
+| `package.sh` | All packages, [linked statically](portable-client.md), which `build/release` and `build/client` then remain. CI runs a survey with each client in a root file system that has only glibc 2.28 (`tests/packages/`) |
+
+Each installs the Debian packages that it needs. `.ci/run` runs them all, and prints the exit status of each stage.
+For quick iterations, `scripts/build.sh dev` builds `build/dev`, which `SEAMFS_BUILD_DIRECTORY` selects for pytest.
+
+| Suite | Tests | Failure timeouts | Data |
+|---|---|---|---|
+| `ctest` | Unit tests, scenarios and the simulator | Production, in simulated time | |
+| `functional` | pytest, on real processes. As root, several workers run, each in its own network namespace | 60 s, without demotion | tmpfs, except with the marker `real_disk` |
+| `realtime` | The pytest marker `realtime`: pauses, partitions and slow servers. It needs its cores to itself | Production | Disk |
+
+A cluster's fixture fails if a manager or server exits, or if a server is marked down or demoted, unless the test has killed it or has
+called `allow_failures()`. That excuses one exit, and none after the node's restart. A manager's election and a client's session keep their production timeouts in all suites.
+An expected failure is strict, and accepts only its known symptom.
+
+The scripts start tests through `scripts/isolate.sh COMMAND`. It sets a new `TMPDIR`, which it keeps
+only after a failure, and fails on a sanitizer report of any process. As root it also uses private
+network, mount and PID namespaces, so no daemon or mount outlives the run. A ctest test times out
+after 20 minutes, and a pytest test after 4, or 10 under a sanitizer. A sanitized worker needs up to 8 GB of memory.
+
+| Directory under `tests/` | Contents |
+|---|---|
+| Named after a directory of `src/` | Unit and property tests |
+| `simulation/runtime`, `simulation/disk`, `simulation/metadata` | Simulated time, network, disk and etcd |
+| `simulation/cluster` | The production client, server and manager on those, with blocking calls for scripts |
+| `scenarios` | Scripted interleavings on that cluster |
+| `models` | Exhaustive searches of small models of the lease, lookup lease, suspension, repair and collection rules |
+| `simulation/model` | The checker of recorded histories |
+| `simulation/runner` | The randomized simulator |
+| `simulation/scale` | Message counts at fleet size |
+| `cluster` | Real processes, sockets, disks and mounts |
+| `docs` | The links of this manual |
+| `faults` | [Faults on real processes](../../docs/internals/fault-tests.md) under load, with a checker of their own |
+
+`cluster/test_mount_differential.py` drives mounts through every call that moves bytes or reports a size,
+and compares them with a model. CI runs seed 1, and `SEAMFS_SEEDS=1..50` selects others.

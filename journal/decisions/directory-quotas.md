@@ -25,3 +25,20 @@ A project is separate from its limits, and nested projects are linked, so that o
 In the simulator, `WriterIsRefusedWithinASecondAndLosesNoAcceptedByte` bounds the excess of a steady writer by one second of its writes, and
 `ManagerMessagesDoNotDependOnTheRecords` compares 20 with 200 fsyncs. While any file under a quota is open, each primary answers two commands a second for every 500 files.
 The survey's rate is in [the measurement](../measurements/write-once-and-quota-cost.md).
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Projects and quotas
+
+A **project** is a directory tree, and its ID is the inode of its top directory (M15). Each inode record has the ID that it inherited, and its **charge** of bytes and names.
+A project's record has the sum of those, its limits and the project that contains it. A file keeps its project in the trash.
+
+| Class | Job |
+|---|---|
+| `ProjectTable` | Charges, totals over nested projects, and the checks for `EDQUOT` and `EXDEV` |
+| `QuotaService` | Sets and lists quotas. The admin's client lists an existing tree and has each page of entries assigned, until a pass changes nothing |
+| `QuotaMeter` | Asks the primaries twice a second for the stored bytes of the files that are declared, reserved or being truncated, 500 at a time. Marks them `OVER_QUOTA` in the map |
+
+A primary revokes a marked file's write leases at its next flush, and then leases only written bytes and reclaims.

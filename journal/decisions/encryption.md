@@ -34,3 +34,42 @@ only generic code. The context now names its groups, from among those that the f
 | P-384 | 9.05 and 8.48 ms |
 | P-256 | 2.22 and 2.36 ms |
 | X25519 | 1.43 and 1.22 ms |
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Handshake
+
+1. TLS 1.3 with `TLS_AES_128_GCM_SHA256` and X25519, whatever the system's OpenSSL defaults are. Both sides present a certificate. The accepting side sends one ticket.
+2. The accepting side sends its greeting, then the connecting side does. Each is one TLS record.
+3. Frames follow. They travel without TLS only on a data connection whose two greetings both have
+   `encrypt_payload` = 0. Such a connection has checksums, but neither confidentiality nor protection
+   against tampering.
+
+| Greeting byte | Content |
+|---|---|
+| 0 to 4 | `SEAMF` |
+| 5 | Protocol version, 2. Another version is refused. |
+| 6 | From the connecting side: 0 for a control connection, 1 for a data connection, 2 and 3 for shared sockets |
+| 7 | `encrypt_payload` |
+| 8 | From the connecting side: the endpoint index, which selects a disk of a server |
+| 9 to 15 | Zero, and ignored by the receiver |
+| 16 to 23 | The feature bits that the sender supports |
+| 24 to 31 | The feature bits that it requires. A peer that lacks one is refused, and the error says which node to upgrade. |
+
+A server listens on one port. Endpoint N has the address `HOST:PORT/N`. The listener hands the socket to the
+threads of that disk's target, or closes it if the target does not run.
+
+A ticket resumes the session with a new key exchange and without signatures, for 7 days. Its keys derive from the node's private key and authority,
+so it outlives a restart. A resumed session keeps both certificates: revocations apply as before, and an expired one forces a full
+handshake, which refuses it. When its own certificate is renewed, a node drops its tickets and replaces its ticket keys.
+
+A connection has the features that both ends support (`ReceivedMessage::features`). Bits 0 and 1 stand for the additions of 0.3.0
+and 0.4.0, and both are required, so earlier releases are refused (U1). A new Protobuf field that a peer may ignore needs no bit.
+Any other change of the protocol takes a bit in `features.h`.
+
+libssl runs the handshake. `record_layer.cc` then writes and reads the TLS records itself, so that it
+encrypts from and decrypts into payload buffers without a copy. The records are standard, and tests
+exchange them with libssl. A sender updates its key after 2²³ records. Padded records are refused.
+AES-GCM comes from Intel's IPsec library on processors with VAES and AVX2, and from OpenSSL otherwise.

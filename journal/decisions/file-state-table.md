@@ -37,3 +37,20 @@ A recovery took 6.3 s with the tombstones in its source, and 16.4 s with them on
 - A new server process gets the whole table, although its disks have most of it.
 - A running server expands all tombstones that it has missed into ranges.
 - The digests of 256 sections are coarse for a table of hundreds of megabytes, as with tens of millions of seals.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### The state of files
+
+Tombstones, marks, seals and loss limits accumulate with the files, so no snapshot has them. `FileStateTable` keeps them in pages of
+1,024 inodes, and a change costs one page. A wholly deleted page takes no space. Pages are dealt round-robin to 256 sections, each with a digest of its contents.
+Changes travel in the map's updates, in one order with everything else. Running truncations and the at most 20,000 reservations stay in the snapshot.
+
+1. A server's heartbeats on a new connection carry its digests. The leader sends the sections that differ, and every change meanwhile.
+2. The leader registers the server once at most 2 MiB remain. The rest precedes the snapshot.
+3. The server switches to the new table and the snapshot together, if the snapshot's digest matches (M13). Otherwise it reconnects.
+4. Each disk saves the table, and then deletes the files with new tombstones. After a start it checks all its files instead, so it may have been away for any time.
+
+A manager failover therefore sends no page, and a new process gets all. `bench/deletions.py` measures 5 million scattered deletions.

@@ -26,3 +26,36 @@ the longest fsync took 9.1 s, no server was marked down, and status named the th
 
 A client cannot tell a slow path from its own slow downlink, or from a server whose link is saturated. In the last case, forwarding adds
 traffic to the servers in the middle of an overload. So only a path that is not acknowledged is replaced.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Broken links
+
+A client repairs its own paths (L14). `PathSelector` sends its connections to a node through a **relay**, which
+[forwards](forwarding.md#forwarding) the bytes. Any server relays to servers and managers, and a manager to the other managers.
+
+| Observation | Reaction |
+|---|---|
+| A connection is given up after 2 s of silence or more, and TCP gets no acknowledgement. Or a server that is up has refused connections for 5 s | The next ones use a relay, preferably a node that has just answered. `seamfs status` names the link |
+| A forwarded connection is silent | A second relay, and then the direct path again. After an error, the direct path at once |
+| A probe of the direct path, every 4 s, is acknowledged | The client returns. If that path fails again, the next return waits for 4 s, doubling to 5 minutes |
+| No link of the client works | It probes all running servers. After 5 s without an answer it tells the manager that it is **isolated** |
+| A primary has waited 10 s for a client that the manager hears | The next grant names the primary, and the client probes it |
+| A primary has waited 13 s, and the client is isolated | The session is unresponsive |
+| A blocking lock request has waited 13 s without a message from the holder, which has been isolated for the session timeout | The holder's session ends |
+
+A node that is only slow still acknowledges, so overload changes no path. If no relay helps, calls that need the client wait for a link (P6).
+
+A primary lets reads skip a writer on its own judgement only after it has had no manager for 10 s, and no peer has
+relayed the writer's contact for 10 s (L9). A client with open files asks for that every second once its probe of a primary has
+been unanswered for 2 s. It asks each target that shares a group with the primary, and they name the session in their next
+heartbeat reply. It also asks two servers that answer it. If those share no group with the primary, they connect to it. Without a manager it probes every idle link after 4 s.
+
+### Forwarding
+
+A client can append a `HOST:PORT` to its greeting. The listener then connects there, and `seamfs-forward` copies bytes in both directions. The client runs
+a second handshake over the socket, so the relay can neither read nor forge a message, except on a data connection without
+`encrypt_payload`. A server forwards only for clients that are not revoked, and only to
+the servers in its map and to its managers. A manager forwards only to the `managers` of its configuration. Otherwise they close the socket.

@@ -81,3 +81,72 @@ Still left to the operator. If the rot is in the write that only the newer copy 
 disks: the write was never committed, or it was and the other disk is old. Rot in that disk's last frame makes it
 old too, so taking its chunk could silently drop an acknowledged write. If the rot is in an older extent, a repair by
 matching checksums would be sound. It needs the store to list stored checksums, and was not built.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### A group in the map
+
+| Field | Meaning | Changed by |
+|---|---|---|
+| `targets` | The targets that should hold the group. The first is the preferred primary. | Planner |
+| `primary`, `primary_incarnation` | The target that orders mutations, and its server's process. | Planner, or a handover by the primary |
+| `lease_epoch` | The revision at which that process took over; 0 without a primary. Clients report their leases again only when it changes. | With the primary |
+| `in_sync` | At least two processes and their disks. One after `accept-loss`, until a second copy exists. | The primary's `InSyncRequest` |
+| `max_lagging_count` | How many of them may lack any one commit: 1 if a group of four is in sync in four domains, and otherwise 0. The rest are a **quorum**. | The same |
+| `is_primary_pinned` | A recovery has chosen the primary for its copy, so the planner does not move it yet. | A handover, and the next request |
+| `committed_version` | A version that is known to be committed. | The primary's requests and reports |
+| `gaps`, `has_conflict`, `loss` | See [Missing and old disks](disk-evidence.md#missing-and-old-disks). | Recovery, the manager, `accept-loss` |
+| `epoch` | The revision of the last change. An `InSyncRequest` names it, and is ignored if it has changed. | Every change |
+
+The manager never removes a failed member itself. After a power loss of the whole cluster the set
+therefore still names all its servers, and all but one of them can recover the group.
+
+### Recovery
+
+The planner elects an in-sync process that is still running. If all have restarted, it elects one
+once a witness quorum is up with the disks that the set names. The new primary then:
+
+1. Attaches every reachable holder. That seals it against older primaries, and returns its version,
+   the part of its tail that the primary lacks, and the leases that it has granted.
+2. Checks its authority (R4). It needs `max_lagging_count` + 1 members that kept running, itself included, or else enough
+   [witnesses](disk-evidence.md#missing-and-old-disks). It hands the group over if one of them still has a newer version.
+3. Appends a marker with sequence 0. Each holder gets the tail, or a resync if the tail does not
+   reach back to its version.
+4. Asks to remove the members that it cannot reach, and to add those that have caught up.
+5. Serves once the marker is committed and the leases of earlier primaries have ended.
+   An old primary that is alive gives the lease up in its next heartbeat.
+
+The marker makes every mutation that survived recovery durable on a quorum before a
+client can see it.
+
+### Disk faults
+
+| Fault | Reaction |
+|---|---|
+| Corrupt chunk, on a primary or a backup | It is fetched from another holder, merged with the uncommitted and later writes, and replaced atomically. If every copy is corrupt, their intact extents are combined. Another version of the chunk supplies the extents that the same mutation stored, or that neither copy has changed since a commit that both know. A read waits for that, and fails with `EIO` if no holder has some of the bytes. `seamfs status` then names the file. |
+| Corrupt write that only a restarted primary has | The primary leaves the in-sync set, and the others recover the group. |
+| Corrupt chunk on a new primary that another holder has only with an uncommitted write | If no backup has got the marker yet, the primary adopts that version, and every backup gets a resync. |
+| Corrupt chunk on the primary that an in-sync member has only with an uncommitted write | That member becomes the primary and overwrites the chunk in a resync. |
+| Full member | Inline writes fail with `ENOSPC`. References, reads, truncates and deletions continue. A resync pauses [earlier](../../docs/internals/space.md), unless the group cannot serve without it. |
+| Slow disk, link or CPU | The target is demoted. |
+| Hung disk | The target reports itself and is treated as failed until the operation completes. |
+
+### Limits
+
+- A killed primary's groups stall for the rest of its lease, and a paused one's for the silence timeout. On a
+  saturated cluster the backlog adds to the stall. `bench/failover.py` measures both on a local cluster.
+- A group recovers by itself from one old or empty disk at a time, and a group of four from two while its other members run. If its in-sync set has shrunk to
+  two and both restart, it needs both disks or `seamfs accept-loss`. The same holds if the newer of
+  those copies has a corrupt write that the other lacks.
+- If all disks that hold a write are replaced by older copies before the manager has recorded it,
+  no node can tell. A member that lags does not hold it.
+- `accept-loss` keeps one copy of a group and merges nothing. After a conflict in which both
+  histories have new writes, it keeps the later one.
+- Inline writes wait for a lagging member once they have used up its [credit](../../docs/internals/space.md).
+- A primary that is killed with a write that no backup has received needs a resync, however short its absence.
+- A group with one running in-sync member serves neither reads nor writes until a second copy is
+  complete. That takes about 1.2 s of CPU time on each side for a million references, plus the time to copy the group's inline bytes.
+- Repair replaces whole chunks. An extent that is corrupt on all replicas that provably have it stays unreadable until it
+  is overwritten, and until then keeps a resync of its group from finishing.

@@ -133,3 +133,67 @@ been tried. With a hole check for every write, untraceable writes had fallen to 
 On 0270fed, with seeds 1 to 3 and both kinds of caller, `page_cache` found stale splices in 6 of 6 runs,
 `locked_append` lost records in 6 of 6, `copy_beside_writer` found short copies in 6 of 6, and `truncation` lost
 concurrent appends in 3 of 6 and failed earlier in the rest.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Names and attributes
+
+The kernel caches no entries or attributes, because it would keep using them while the mount is stopped. The client answers each LOOKUP and
+GETATTR from its [inode leases](revocable-inode-leases.md#inode-leases). The mount removes set-ID bits itself (`FUSE_HANDLE_KILLPRIV`), in one change
+at the manager, because the kernel would write back the whole mode.
+
+No inode can have `security.capability`, so the kernel's query of it is answered without the client. The reply to LINK sets the kernel's
+size, and is handled as that to a SETATTR. The LOOKUP of a file with hard links first raises that size, so that the kernel applies the reply's count of links.
+
+When a directory's name loses its lease, a thread takes a new one. If the name has changed, it looks up the new path through the mount point,
+which moves the dentry, or the old path of a removed directory, which drops it. `getcwd` depends on that.
+
+### Races with other nodes' names
+
+A call by path gets `ESTALE` if another node deletes the file after the lookup, and the kernel repeats it only once. So for 5 s
+after any `ESTALE`, lookups keep their files open for 5 s. If another node creates the file between the lookup and the CREATE of an
+`open`, the mount checks the permissions and applies `O_TRUNC` itself. It leaves refusals and special files to the kernel's retry.
+
+The kernel resolves `..` from its dentries, after a permission check that sends GETATTR. If the directory has a new
+parent, the mount first looks up its new path through the mount point, which moves the dentry. It does the same at a thread's next
+request after a LOOKUP has found a moved directory, because the kernel repeats the call if it cannot take the locks for the move.
+It keeps trying while another request holds those locks, and for 2 s otherwise, as the caller may hold them itself.
+
+If both lookups of a rename find one inode, the second fails with `ESTALE`, unless the first name is still a link to it. The kernel would otherwise return 0 without a request.
+A rename also fails with `ESTALE` if the directory that it would replace has moved. For the retry, the mount delays its release of the
+destination's lease by up to 2 s.
+
+### Sizes and pages
+
+The kernel keeps a size for each file. The mount makes it current before it answers an `open`, a `stat`, a lock or an `lseek` that
+depends on it, and refreshes it periodically. While an accepted loss may include the end of the file, that size is 2^62,
+so that every splice sends a request and gets `EIO`.
+
+Mappings use the kernel's page cache, and on some kernels `sendfile` and `splice` do too. The mount holds
+a read lease on every cached page, holes included, and drops the page before another node's write to it
+returns. A file's pages are all dropped after every 16,384 requests for them, which cover up to 2 GiB.
+Each `read` of a sealed file's cached pages makes one call to the mount process, and none to a server, so that it notices a lifted seal.
+
+When a reply changes its size, the kernel zeroes cached bytes beyond the old and the new size, also in pages that are in a pipe.
+So the mount raises the size by a notification before it replies, and only once the kernel has applied every reply with a smaller one.
+It first drops the pages from the old size on. `stat` reports only a size that the kernel already has.
+
+The reply to an append can raise the kernel's size beyond the end of the file, if another node has truncated it. So the mount first queries
+and lowers the size, and a page read that meets the end waits for the inode lock. It does not while a WRITE is unanswered, whose reply
+drops that page. The appender may in turn wait for a page of a read-ahead. That request fails after 100 ms, and the kernel then reads each
+page by itself. A single page in the range of the write is answered once the appender has been uninterruptible for 100 ms. Otherwise the wait
+ends after the appender has slept for 2 s, and never while it only lacks a CPU.
+
+The kernel ignores sizes during a SETATTR, whose handler may wait for the page of a short read. If the reply would only lower the size, that
+read's handler sends it. If the kernel itself waits for the page with an outdated size, the read fails with `ESTALE` after 300 ms.
+
+To lower a size or apply another node's `chmod`, the mount process makes system calls on its own mount
+point. If the mount has been moved or lazily unmounted, that change can wait until an `fstat` meets no
+other call on the file. The calls use a secret directory, which the mount keeps in the kernel's cache so that they need no lock of the root.
+If the kernel evicts it while a change of the root is blocked, `lseek` and page reads that must lower the size fail with `ESTALE`
+after 2 s, and the other calls wait.
+
+The kernel ignores the reply to such a call if it overlaps a write, truncate or `fallocate` of the file. After three ignored replies the mount
+repeats the call under the inode lock. Callers wait for that without limit, except page reads, which fail with `ESTALE` after 10 s.

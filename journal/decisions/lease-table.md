@@ -52,3 +52,49 @@ search, grant, flush check and release took 9.9 to 14.5 µs with classes that ar
 - The first test of a read that a flush overtakes passed without reaching that case. It assumed that a
   read waits for all of the group's uncommitted mutations, but it delayed another chunk, and the read
   returned at once. A stricter assertion showed this.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Leases
+
+A lease covers the bytes of a **pattern** (offset, length, stride, count) that lie in its
+**windows**. A write lease excludes all leases of other sessions, and a read lease excludes their
+write leases. The comparison is byte-exact.
+
+A lease request has a pattern and a **needed** range, which is what a blocked write is waiting for.
+The rest is speculative (L1).
+
+- Leases that overlap the needed range are revoked, for that range only.
+- Requests whose needed ranges overlap are granted in order of arrival. No other grant takes bytes
+  that a queued request needs, so a request waits only for current holders and earlier requests.
+- The grant has one window. It ends at the first conflict above the needed range, and begins at the
+  needed range if there is a conflict below it. Speculation never causes a revoke.
+- The search for that conflict stops after 2,048 leases. The grant then has at most the first 64 slots.
+- A file's leases in a group have at most 64 strides. A request with a further one gets one slot.
+
+For example, A holds [450, 460), and B asks for 100 bytes in every 200 with [200, 300) needed. B gets
+the window [0, 450) at once.
+
+Writers of the same bytes share a commit. If a session is granted a range on which it had no lease,
+and one extent of its flush then covers the needed range of a request that was queued before that
+grant, the request is answered `is_overwritten` when the flush commits. Its write is complete without
+having been sent: it was concurrent with the flushed write and is ordered just before it. This applies
+only to requests that set `is_whole_write`. If the flush fails, the response has no lease and the
+client asks again.
+
+A **release** erases a range from a lease's windows (L2). A **flush** is a list of extents in one
+chunk, or of references in up to 64 chunks of the group, with their bytes or with references to a stripe.
+The primary checks it against the session's write leases and orders it in the same step (L4),
+and answers after the commit. Flushes and releases of a group never overtake each other, so the next
+holder's flushes are ordered after the previous holder's. The flushes of one frame are answered in one
+message, unless that would hold an answer for more than 50 ms.
+
+### Locks
+
+`fcntl`, `flock` and append locks live in the group of the file's first chunk. Each belongs to a
+session and an owner in it, and locks of different kinds do not conflict. A request replaces the
+owner's locks in its range, as `F_SETLK` does. It can test, fail with `EAGAIN`, or block until it is
+granted or cancelled. Blocked requests are retried in order of arrival. Only held locks block a
+request, so a steady stream of shared locks can delay an exclusive one. Deadlocks are not detected.

@@ -143,3 +143,45 @@ Batches now get read-ahead. The primary's time in `ReadService`, by `perf`, with
   beside them. The load was 80 to 150.
 - A truncate had begun to revoke only the bytes beyond the new size. Writers took that for a conflict, dropped their streams and backed off,
   so presizing a shot's file cost them their pattern. This had no measurable effect on the rate of eight writers.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Read-ahead
+
+The client prefetches the next slots of up to 512 **streams** per file, under
+[lookup leases](lookups-and-read-ahead.md#lookup-leases).
+
+| Stream | Recognized by |
+|---|---|
+| Sequential | Two adjacent reads of one size, or three of any size |
+| Strided | Three equally spaced reads of one size among the last 32 unmatched ones |
+| Periodic, or one slot among others | As for [writes](write-patterns.md#write-leases), among the last 1,024 reads |
+| Strided batches | Batch calls of four or more equally spaced ranges that continue each other. One slot, 2 to 16 batches ahead, is requested first, and the window ends at the last such slot that was granted |
+
+A window starts at four times what the stream has read, and settles at 200 ms of its rate. The active streams
+of all files share half of the cache, with at most 64 MiB and 2,048 slots each. After 64 reads, gaps of up to
+8 KiB are fetched too, unless another node holds one.
+
+A prefetch of bytes that are not written yet waits at the primary until their writer releases them, for 2 to 4 s
+at most. It causes no callback, and no read waits for it. A reader that follows the writers therefore settles about as far
+behind them as their releases are late. Prefetched bytes stay until they are evicted. After their lease has expired,
+one lookup makes them usable again if their references are unchanged.
+
+### Lookup leases
+
+The reply to a `PREFETCH` read carries a **lookup lease** on the returned bytes (L15). It lasts 500 ms and is
+never renewed or reported.
+
+- The primary grants it only outside a grace period and a truncation, on bytes that no other session holds
+  or awaits for writing.
+- The reply states the 500 ms plus the time for which the read waited. The client counts 95% of that from
+  the sending of its request.
+- A write or truncation that needs the bytes sends one revoke, and waits for the release or the expiry. So a
+  stopped reader delays it by 500 ms at most, and keeps its session. Speculation is cropped at the lease.
+- The client drops the bytes on a revoke and on its own write, and does not prefetch what it has not saved.
+- The client uses the lease only under a renewal, and only on the connection and lease epoch that granted it. The
+  grace period therefore covers a failover, and a new primary waits no longer.
+
+A group grants at most 262,144 lookup leases in 500 ms.

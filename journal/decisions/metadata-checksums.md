@@ -33,3 +33,21 @@ showed three results:
 The inode contradicts the entry in each case, so the first call that uses the name now deletes the entry again. After a rename
 it does that only if the new entry exists, so it never deletes a file's last name. A listing has no inodes, and drops only the
 entries of the first kind.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Damaged records
+
+Each value ends in a CRC32C of its key and its contents, and the head has the sum of the checksums under `state/` (M6).
+The leader adds them to older records in its first term after an upgrade.
+
+Every read is repeated on a second etcd member. All three are compared in a full scan at the start of each term, once a day
+and on `seamfs scrub`. A new leader repeats a scrub that has not finished.
+
+| Damage | Reaction |
+|---|---|
+| A copy is corrupt, missing or old | The newest valid copy is rewritten to all members, and the log names the key. A record without a checksum needs two equal copies |
+| A member's head is corrupt, or behind both others | Its manager moves its data aside, and it copies another member's |
+| No running member has an intact copy | The manager refuses to serve and keeps the backup, from which `seamfs recover` restores the record |

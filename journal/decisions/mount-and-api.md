@@ -92,3 +92,28 @@ arrays, so a gather costs the same as from C (10 against 12 µs per header).
   fio writes its last block past `--size`.
 - A test deadlocked by starting a subprocess while it held a descriptor on a stopped mount: the child's
   `close` waits for FLUSH.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### The mount
+
+`src/client/fuse` serves a mount from one client. `read` and `write` bypass the kernel's page cache unless the file
+is sealed, because the kernel would write back whole pages over other nodes' bytes.
+
+While requests arrive back to back, one worker polls for the next one for up to 120 µs, which keeps a core busy.
+Concurrent namespace changes share an etcd transaction, but the kernel serializes a mount's changes to one directory.
+
+### Mounting
+
+The command reports success after the reply to INIT. Root mounts with the type `fuseblk`, which alone gets SYNCFS. The mounting thread
+has a private root directory in which the cluster file's path names a new loop device, so the mount's source still matches fstab.
+A child process aborts the connection through `fusectl` when the main thread exits.
+
+### Tests and benchmarks
+
+`tests/cluster/test_applications.py` runs fio with verification, cp, rsync, tar and segyio.
+With test hooks, `SEAMFS_HOLD_DIRECTORY` lets a test hold a reply, as in `tests/cluster/test_mount_page_races.py`.
+`build/release/bin/call_latency` and `bench/call_latency.py` measure single calls through the C API, Python and a mount.
+`bench/metadata_calls.py` also counts the manager's requests for each.

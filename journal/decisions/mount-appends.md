@@ -52,3 +52,47 @@ fio, operations per second, 0.7 s each, old and new alternately:
 | The same, 47,008 bytes | 7,047, 6,069, 6,502 | 6,852, 6,992, 7,638 |
 | Random 48 KiB reads, libaio, depth 16 | 14,382, 13,714, 15,546 | 2,203, 2,227, 2,521 |
 | The same, io_uring | 13,913, 13,521, 17,375 | 2,086, 2,215, 2,450 |
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Locks and append
+
+The client records a lock when it is granted. A report treats an unanswered unlock or downgrade as
+done, because the old primary may have granted those bytes since. The dirty bytes of all files are saved
+before either is sent. Closing a handle does not unlock.
+
+A shared request for bytes that the owner does not hold can fail, so it carries `keeps_exclusive` and
+downgrades nothing. After its grant the client sends it again as a downgrade, if the range has exclusive
+locks of the owner. A downgrade that has been sent cannot be cancelled.
+
+An application's lock returns only after its [inode is confirmed](revocable-inode-leases.md#inode-leases). Without valid leases, a blocking
+request first waits for a manager, because that wait can still be cancelled. If a mount's caller is killed, its grant is reported
+unconfirmed, because the file's later changes wait for that request.
+
+An append takes the internal append lock, queries the size, [obtains its space](space-ledger.md#grants), writes, saves and unlocks. If the lease
+grant shows that the file was truncated since the size query, it queries again before it writes.
+Until its bytes are saved, or it fails for lack of space, the node's size queries and its reads and writes of them wait.
+A handle that has a loss refuses an append before it writes. A loss during the append fails it only if its own bytes are affected.
+The mount holds the lock across the pieces of a large append. Each later piece asks the primary of the previous one whether a
+truncation has cut that.
+
+### Appends
+
+The kernel splits a write after 256 pages or segments, and tells FUSE neither the length of the call nor
+its `RWF_APPEND` flag. The mount reads both from `/proc/TID/syscall` of the waiting thread, and holds the
+file's append lock from the first piece to the last. A truncate takes no lock. Instead each later piece checks that the last
+byte of the previous one still exists. If not, the call is ordered before the truncate, and its remaining pieces are discarded.
+A later piece writes only the holes in its range, because other bytes there are from later writes. A write that may be an append at an
+outdated size takes the lock in shared mode, unless it follows this mount's previous one.
+A piece is also the last if it ends at the caller's `RLIMIT_FSIZE`, or if the next byte of the buffer is unreadable.
+The mount waits 3 s for the next piece. A pause of its own process counts for at most 200 ms of that.
+
+If the call is not visible there, the mount keeps the lock for up to 3 s after a piece of 1 MiB, in case another follows.
+That piece may be a new call, so after a truncate it fails with `ESTALE` instead of being discarded.
+`RWF_APPEND` then looks like a write at the size that the node saw last. An `ftruncate` to that size looks like the truncate
+with which the kernel undoes a failed write. Both fail with `ESTALE` where they would destroy another node's bytes.
+
+For io_uring the mount reads the caller's submission entries, which stay until their slots are reused. If one has `RWF_APPEND` for the file,
+the write's offset must be the current size.

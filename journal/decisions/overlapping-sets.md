@@ -53,3 +53,16 @@ Labelled racks are the defence against those.
 - A limit for each set would have loaded a disk 16 times over. Sets divide the task limits and the sweep's rate by their overlap.
 - Each put searched all members of all sets to tell a cleaner from a client. It now looks up the session first.
 - A recovery skipped 256 set IDs, which is less than one generation of sets. It now skips 4,096.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Sets
+
+Fewer than 40 targets are one set. More form **overlapping** sets of about 20, so that up to 300 others rebuild a server: each target is in 16 sets, or in
+as few as 2 if a server would have over 32 memberships or the map over 8,192. A target joins the sets that lack its rack and host, and of these
+the ones whose members it shares the fewest sets with. Sets that overlap divide their members' limits on maintenance.
+
+When the mean size leaves 14 to 39, or racks change the [width](rack-slots.md#width), the manager **retires** the sets and creates new ones. A
+retired set keeps its stripes, so no byte moves. The map has each member's size, free space and **fill deficit**: how much emptier it is than the median disk.

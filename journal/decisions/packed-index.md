@@ -102,3 +102,34 @@ the buckets of 256 indexes that have a listed chunk, since the key directory's p
 - The archiver counted a commit's bytes before the commit. A pass in between reset the count, saw no rows, and never ran again.
 - With the simulator's cache of 4 KiB for decoded blocks, a resync sent 168 messages instead of under 30. A page relies on a decoded block
   staying cached for one round, so that test now has a cache of 16 MiB.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Packed rows
+
+`PackedIndex` lies between the catalog and RocksDB, and shows every chunk as a row. Once a region has been idle for 15 s, or has kept
+changing for 3 minutes, a worker thread packs its rows of references and fragments into **blocks** of 4,096 or 1,024 extents.
+A block has any ascending indexes of one file ID, or of one session's stripes. Rows that begin with inline bytes, paged rows, and
+references of formats 2 and 3 stay **loose**. Old fragments are packed once their region changes.
+
+- A range coder (`block_codec.cc`) codes each field by a prediction from the same writer's previous extent. It is exact for any
+  extents and versions, and each block is decoded and compared before its rows are erased.
+- A loose row shadows the block, and an erasure leaves a tombstone. The block is rewritten when those waste 1/16 of its size.
+- One commit adds blocks and erases their rows, except those that a checkpoint has changed meanwhile. A read takes the loose rows
+  first and the blocks second. A block whose `K` row is missing fails the store (D1).
+- Only worker threads decode. Indexes and versions come first in a block, so that resync and fragment listings decode no extent.
+
+Blocks and `R` rows then move into an **archive**, once there are 4 MiB of them or the index is idle. RocksDB and the journal keep a pointer with
+a CRC32C, so the disk has them once. An archive is 16 files and their XOR. It is rewritten when 1/16 of it is dead. An idle index also
+compacts RocksDB and writes a snapshot.
+
+`index_size` measures an idle survey of 42.5 million records from 1,000 writers, in 32 columns and as stripes of 11 + 3:
+
+| Bytes for each record | Archives | RocksDB | Journal |
+|---|---|---|---|
+| References, four members | 21.2, of which 16.7 are checksums | 0.1 | 0.1 |
+| Fragments | 3.6 | 0.5 | 0.2 |
+
+The stripes' manifests are data in the log, and take about 225 more. A lookup that decodes a block takes 0.5 ms of CPU, or 0.1 ms for a fragment.

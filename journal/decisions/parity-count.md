@@ -90,3 +90,16 @@ On 14 simulated servers with limited links, replicas likewise got 0.11 of the li
 The margin of five and six servers is within the uncertainty of these rates, which were not measured at that size. Four
 servers have room for neither a third parity nor a spare, so the only safer layout is replicas, at 3 bytes for each byte
 instead of 2. The defaults stay: 2e-8 losses a year is the rate of replicas on 24 servers.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Parity and the risk of loss
+
+[Overlap](overlapping-sets.md) makes up to 16 times as many quadruples of servers fatal, and rebuilds shorter. On 120 servers, that lowers the stripes' rate of
+loss to a quarter. If four of them fail at the same moment, however, some stripe is lost in 5.6% of the cases instead of 0.35%.
+
+On four servers the default survives any two losses, but is riskier than replicas, because a rebuild rewrites every stripe.
+`stripes = false` avoids that. On six, `parity_count = 3` stores 2.5 bytes per file byte instead of 1.67, and is safer in both rows.
+At any parity, the simultaneous loss of three servers of a group puts that part of the index at risk.

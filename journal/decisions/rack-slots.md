@@ -50,3 +50,17 @@ for each saved byte. The longest fsync took 32 ms, so that rack cannot have had 
 With racks, the fault that leaves the managers a minority of the servers failed 11 of 101 seeds. Its check demanded that nobody is marked down or suspended, although
 the rule lets a manager disregard one silent rack. The check now derives from the partition whether that applies. If so, the nodes beyond the
 partition may be given up, and the servers that the managers hear must stay up.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Width
+
+A stripe has at most one fragment on each **host**, which is all servers whose addresses differ only in the port. On loopback addresses, each server is a host.
+With four or more racks as failure domains, a rack gets two fragments if that makes stripes wider. Each such position is a **slot**.
+Stripes leave slots **spare**, so that a loss is rebuilt by writing only the lost bytes: those of one rack, of two hosts from ten hosts on, and of one from five.
+A loss of more rewrites the stripes as narrower ones.
+
+From 40 disks on, a rack that is much smaller than the others is missing from some sets, whose stripes are narrower.
+Failures lower k, never m. A rack that is out counts as the spare until its servers are removed, so new stripes keep their width.

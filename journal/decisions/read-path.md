@@ -93,3 +93,66 @@ that issues requests back to back thus keeps one core of the mount busy, and an 
 The pacing of size queries was suspected for `stat`. Without it `fstat` took 396 and 453 µs, against 394 and 449.
 `stat` remains a lookup followed by a query of every primary. A header scan of cold data still reads and
 verifies each whole record at the server, because one checksum covers it.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Reads at the client
+
+A read takes what the cache has and sends one request per chunk for the rest. That is all if it finds
+every byte. With holes it continues:
+
+1. If a round asked several chunks and found data, it reads the holes again (L3).
+2. If the holes lie below the size that an earlier read has seen, and the replies show no truncation since, they
+   are zeros.
+3. It saves this client's writes above the first hole and queries the size. If no hole lies below the
+   size, the read ends at the first hole.
+4. It reads the holes again. If the file was truncated in between, it starts over. Otherwise holes below the
+   size are zeros.
+
+| Feature | Behaviour |
+|---|---|
+| References | The client [fetches or decodes](stripe-design.md#reading) their bytes, which takes a second round trip |
+| Repeated reads | The second read of a range asks for a read lease, and later ones hit the cache |
+| `read_when_saved` | Saves this client's own writes to the range, takes what was read ahead, and waits at the primaries for the rest. At the timeout they fail only the requests that still wait for a writer |
+| Size | One request to each primary of the file. Calls share the next query, never a running one. Queries of a file are 50 µs per primary apart |
+| Concurrency | 32,768 read requests are sent at a time, and further ones queue. At most 24,576 wait for a writer. Further ones return saved bytes at once, and otherwise queue |
+
+The last close of a file releases its leases and drops its cache.
+
+### Reads at the primary
+
+A read covers one chunk at most and returns committed extents. The gaps are holes. The reads that a
+client starts together for one file and group travel as one **lookup** of up to 1,024 ranges. Each range is
+answered as it completes, and can be cancelled alone. References are returned straight from the index, and
+the replies that consist of one reference share a response, as 64-byte entries.
+
+| Mode | If another session has a write lease on the range | If the range has holes |
+|---|---|---|
+| `COHERENT` | The holder is asked to flush, and keeps its lease (L3) | Returns them |
+| `WAIT` | Ignores it | Waits until they are written, or for a cancel. One with `is_wait_only` spares a read without holes |
+| `PREFETCH` | Returns the bytes before it, or waits for its release if there are none | Returns the bytes before them, or waits if there are none |
+
+A holder has one flush callback per file and group in progress. Reads that arrive meanwhile share
+the next callback, because the current one may have missed a write that preceded them. The reads of
+one connection may cause 64 callbacks in a burst and then 250 per second. Beyond that each read is
+delayed by up to 100 ms, so a reader that polls ahead of the writers slows only itself.
+
+A read may ask for a read lease. It covers the returned extents that no other session holds for
+writing or waits for. There is no lease if the chunk changed while the read was in progress. A lease request
+with `is_shared` gets a read lease that covers holes too. It queues and revokes as a write does. A mount holds
+such leases for the kernel's page cache.
+
+An **extent list** returns a group's written ranges, with their writers' sessions or merged over all writers, at most 256 chunks
+and 16,384 entries per reply. It skips the chunks that the group does not store. A client pages through all groups of a range at once, each from its own position.
+
+### Reads in the store
+
+A read is served from frames not yet durable, from the cache of recent writes, from the cache of
+recent reads, or from disk on up to 32 threads. Disk reads start in arrival order. Queued extents of
+any requests that are at most 16 KiB apart in the log share one, and are read separately if that fails.
+Each extent is verified against the client's CRC32C. A mismatch, a read error or a
+missing segment fails the read with `EBADMSG` and reports the chunk for repair. A scrub verifies
+all extents every 7 days, and [compares the replicas](verified-scans.md#scrub). Checkpoints keep its
+position, its schedule and the damaged segments. It pauses only while the log is written, and then takes an eighth of the time, or more to approach 64 MiB/s.

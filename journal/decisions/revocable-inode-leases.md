@@ -63,3 +63,45 @@ first 12 seeds, this many fail without a rule: `wait` 12, `target` 12, `reconnec
 - `vfs_rename` (`fs/namei.c`) returns 0 without a request if both names have one inode, so only the second LOOKUP can
   [stop it](../bugs/namespace/two-renames-succeed.md). That request equals the one of a `stat`, and for a caller outside the mount's PID namespace its thread
   ID is 0. The mount could only refuse every such lookup of a renamed file, and two refusals would fail an unrelated call. Not built.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Inode leases
+
+A reply with an inode carries a lease on it, which lasts until it is revoked or released (M11). Its level says what other sessions
+cannot change without a revoke. Each level includes the ones above it.
+
+| Level | Covers | Requested by | Revoked by |
+|---|---|---|---|
+| `SET_ID` | The inode gains no set-ID bit | | A `chmod` with such a bit |
+| `NAME` | The name, mode, owner, protection and a file's link count | Path resolution, locks, writes | `chmod`, `chown`, `unlink`, `rename`, a restore, a protection or seal |
+| `ATTRIBUTES` | The times, and a directory's link count | `stat`, and the lookup or creation of a file | `utimens`, a truncate, a change of a directory's entries |
+| `DATA` | The size and the bytes | A prefetch, unless another session may have declared the file | An `open` for writing |
+
+A revoke lowers a lease only as far as the change needs. So a create does not concern the clients that have only resolved a path
+through its directory, and a truncate does not make writers ask again. No write or fsync revokes a lease.
+
+A client uses its leases for 3 s from the sending of each renewal that a manager has granted.
+
+| Event | Rule |
+|---|---|
+| A change conflicts | The manager sends each holder a revoke, and waits for its release, or for the end of the validity that it had granted by then. Any later grant follows the revoke on the same connection |
+| While a change waits | No lease that conflicts with it is granted. After a change of times, that holds for another second |
+| A client's own change | It gets no revoke. It uses no affected lease from the sending on, and lowers them at the reply |
+| A message overtakes another | Grants and revokes have ascending IDs. The client ignores a grant that precedes a revoke, and the manager a release that precedes a grant |
+| A new connection | At its first grant, reply or revoke, the client drops all leases and says so |
+| A new term | Changes wait until every session has said so, for at most 3.1 s. A session that was already silent for that long is not awaited. After a recovery, or if a holder's session had just ended, they wait the whole time |
+| A truncation is pending | Grants end at `NAME`, or at `SET_ID` if it changes a seal |
+| A lock is granted | It returns once its file, and up to 256 other open files, have a valid `NAME` lease or a new reply |
+
+A client keeps its open files, 4,096 other files and 16,384 directories, and releases the least recently used. The manager grants a session
+up to 32,768 leases, and all sessions 1,000,000. Declared files and each session's first 128 leases are exempt. Without a lease, every call asks.
+
+When a program visits entries in the order of their listing, the client asks for `DATA` leases on up to 64 following ones, and fetches
+their sizes. If the program opens the files, the client also declares them, and reads those of up to 1 MiB. They take at most 16 MiB
+beside the cache, and are released after a second.
+
+A create or lookup that is part of an `open` also declares the file. The client relies on that only if it has neither withdrawn a file
+nor reconnected meanwhile.

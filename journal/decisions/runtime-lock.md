@@ -35,3 +35,31 @@ several server processes in one failure domain.
 - **Rejected: releasing a lease in the flush that it covers.** It would save the release message. But
   if the acknowledgement is lost, the client resends under a lease that the primary has already given
   to another writer, and overwrites newer saved bytes.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Threads
+
+Each target of a server has these threads. The server itself has one more `seamfs-control` and `seamfs-connect`.
+
+| Thread | Work |
+|---|---|
+| `seamfs-control` | Timers and control connections; with `network_threads = 0`, all connections |
+| `seamfs-data-N` | Requests to primaries, and replication. Each connection is bound to one thread |
+| `seamfs-frag-N` | As many again for fragments, so that no commit waits for their decryption and copies (S8) |
+| `seamfs-tasks` | With four or more data threads: handlers and disk completions while the runtime lock is contended |
+| `seamfs-connect` | Accepting, connecting and handshakes. A listener's has nice 5, so handshakes take one core at most, and yield to established work |
+| `seamfs-io-N`, `seamfs-fio-N` | Only in a server with several disks, and at most one of each for a core: they read and decrypt the shared sockets of requests and of fragments, and hand the frames to the disks' threads |
+
+A thread reads all its ready sockets, up to 1 MiB, decrypts the frames and verifies the checksums of their
+extents. It then takes the runtime lock once and runs their handlers. If the lock is contended, the frames go
+to `seamfs-tasks` instead, through a queue of 64 such batches. Headers are parsed and encoded under the lock.
+
+`send` only queues. After it releases the lock, the thread that ran the handlers encrypts and writes their
+messages itself, and so does an application thread that is about to wait for a reply. `seamfs-tasks`, timers
+and a `write` that need not wait leave that to the connection's thread, which also continues when a socket is full.
+
+Timers use `CLOCK_BOOTTIME`. The threads block all signals. A transport does not survive
+`fork`.

@@ -72,3 +72,59 @@ Real processes in network namespaces: seven servers, test build, tmpfs, a loaded
 
 The third and fourth ran with `span_mib = 1` and 48 groups, so that the server was certain to lead some of the file's chunks.
 In one of two runs of the last, one server was marked down: the test took a second to cut all links, and the manager still heard most servers.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Suspension
+
+| Step | Manager | Servers |
+|---|---|---|
+| Start | It has not heard of the client for `session_timeout`, or finds it [unresponsive](forwarding.md#broken-links) | Process none of its requests, and keep its leases. They still answer probes and relay keepalives |
+| Fence | Counts a group as fenced one renewal after its first report of a refusal, so changes of primaries restart no wait | Each serving group reports that it refuses the session, and when the session's renewals there have run out |
+| Suspended | All groups are fenced. The session gets a new **lease generation** | Drop its leases and keep its locks. New primaries do not wait for its report |
+| Resumed | It hears of the client again | Tell the client its generation, and accept only connections of that one (L12) |
+
+A client that returns before the last fence keeps its leases, and reads wait for it as soon as their server hears it. In both cases it resumes only through a manager.
+
+### Reclaim
+
+A client that learns of a new generation gives up all leases and clean bytes, and sets its unsaved bytes aside. It
+then asks for a lease on each range, naming the generation in which it accepted them. The request revokes other leases
+as a write does. The grant excludes the **superseded** bytes (L13):
+
+| Superseded by | Evidence |
+|---|---|
+| Another session's write | The extent's **stamp**. While any session has bytes to reclaim, primaries store the newest such generation with each extent, in the upper half of its writer field |
+| A truncation | The manager records its size with each such session that has the file open |
+| An accepted loss of the group | The map. The stamps may be among the lost data |
+
+The client flushes the granted bytes and drops the others, which fails the file's open handles (P7). Until then fsync and
+size queries wait, and so do writes and cached reads in the affected groups. Its next renewal tells the manager
+that it has finished, which ends the stamps and the records.
+
+A write counts from when it is saved. If two suspended clients have unsaved writes to the same byte, the first to return
+keeps it. A flush whose acknowledgement was lost counts as unsaved.
+
+### Locks
+
+A lock request that conflicts with a silent session's lock ends that session (L10). A new primary does not know a
+suspended session's locks. Before it grants one on a file that the session has open, the manager records the file. If the
+client then returns with any lock on that file, its session ends. Until it has checked that, the manager holds its truncates and
+namespace changes.
+
+A session keeps its locks while a truncation that it requested is queued or running, because that could erase the next holder's
+writes. The manager records no file for it meanwhile. If it is expiring, it is suspended first, since the truncation may need its leases.
+That needs no support by its client. A session that is closed meanwhile expires instead.
+A client that disconnects saves its writes at once, but closes its files only after its truncations. After 30 s it leaves the session to expire.
+
+A lock test (`F_GETLK`) revokes nothing. At a new primary it depends on the sessions that have the file open and have not reported:
+
+| Case | The test |
+|---|---|
+| A known lock conflicts | Returns that lock |
+| Such a session is silent | Waits until it reports or ends, or a lock request revokes its locks |
+| The manager has heard such a session for 20 s | Fails with `ENOLCK`, because that session may never report or end |
+
+A session also ends if over 4,096 truncated and locked files are recorded for it.

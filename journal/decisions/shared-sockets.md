@@ -88,3 +88,39 @@ The hand-off costs less with fewer reading threads, which each find more frames 
 | 1 | 1.75, 1.57, 1.80, 1.74 | 11.0, 11.7, 11.9, 9.2 |
 
 Running a disk's handlers on the reading thread would remove the hand-off, but a handler that blocks on its disk would then stop the other disks (P10).
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Shared sockets
+
+A client has two sockets to each server: one for requests to primaries, and one for fragments, so that commits do not wait behind those (S8).
+Each connection to a disk is a **channel** of such a socket. Between the frames travel 16-byte commands: `SFC` and the kind, the channel, a value and a CRC32C.
+
+| Command | Meaning |
+|---|---|
+| 0, open | From the client. The value is the endpoint index. The server answers with an empty credit, or a close |
+| 1, select | The following frames belong to this channel |
+| 2, credit | The client may send that many more bytes. A frame may start while any credit is left |
+| 3, close | Ends the channel |
+
+A channel starts with 256 KiB of credit. Its window grows by what the disk's thread takes, up to 16 MiB, and returns to 256 KiB at a pause. A hung or
+overloaded disk therefore stops only its own channels. Channels take turns, one frame each.
+
+A replaced channel reuses the socket, also during a slow handshake. The socket itself is replaced if TCP gets no acknowledgement, or an
+open is unanswered for 15 s. It closes 5 s after its last channel.
+
+### Errors and limits
+
+| Error | Cause |
+|---|---|
+| `ECONNREFUSED`, `EHOSTUNREACH` | Nothing listens; the host is unreachable or its name does not resolve |
+| `EACCES` | A missing, expired or foreign certificate, or the wrong role |
+| `EPROTO` | Another protocol or version, or a malformed frame or TLS record |
+| `ECONNRESET`, `EPIPE` | The peer closed the connection |
+| `ETIMEDOUT` | No handshake within 20 s, or no answer to TCP keepalive (after 120 s, every 20 s) |
+| `EMSGSIZE`, `ENOBUFS` | This node tried to send an oversized frame, or has 1 GiB queued for the peer |
+
+A listener runs at most 1,024 handshakes at once, on at most a quarter of the process's descriptors. At that limit it closes
+one that has sent nothing for 1 s, or is 10 s old. It logs at most one refusal a second.

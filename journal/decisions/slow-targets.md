@@ -85,3 +85,33 @@ off at the time.
 A floor of 80 ms for link delays missed the scenario with an inbound link three times too slow (p99 149 ms
 against a limit of 118). What separates the two is history: a slower machine has had its smaller share from the
 start. Below 80 ms the share must now have fallen by a third. All scenarios pass with that.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Detection
+
+A target's **delay** is the longest of these. All are measured on real traffic.
+
+| Delay | Measured by |
+|---|---|
+| The time for which a commit waits for this member alone. The wait for the first backup counts against the primary. | The primaries |
+| The round trip of heartbeats, as most of its peers see it | Its peers |
+| The median latency of fragment puts, and that of gets | Clients, which add it to their later requests |
+| The latency of a disk write, with its queue | The target |
+
+Targets report once per second, and six times while they see a delay above 40 ms or have lost two thirds of their load. The cause is the CPU if the
+target's timers are late, otherwise the disk if that explains a third of the excess, and otherwise the link.
+
+A target is **late** while its delay exceeds 40 ms and twice the median of the servers, except in these cases:
+
+- The delay is below 100 ms, unless it writes less than two thirds of its recent peak rate, and the cause is the disk or the delay exceeds three times the median.
+- The timers of most servers are 40 ms late, and the delay is below four times the median.
+- The cause is the disk, which is at most 2.5 times slower than the median while it is busy.
+- The cause is the link or the CPU, it writes more than it recently has without such a delay, no timer is 100 ms
+  later than elsewhere, and no heartbeat is 250 ms late. Two thirds of that rate rule out a stall.
+
+These exceptions protect a hot group and the bottleneck of an overloaded cluster. A machine that stalls under load can still be demoted.
+
+Late time counts twice while a disk writes at less than a fifth of the median speed, because writers soon avoid that disk.

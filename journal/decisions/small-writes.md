@@ -66,3 +66,25 @@ each record, the stored bytes grew by 1.38 for each byte between 60 and 85 s. Tw
 | 64 | 43.0 | 4.4 | 4.5 | 4.5 | 5.2 |
 
 Where links are the limit, the primaries' are. The rate then grows with a file's groups, and hardly with the servers. Only combining on any target would change that.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Small writes
+
+A primary turns the small writes of any sessions into wide stripes, each within one file and group. It uses a cleaner session.
+
+**Combining** (S12) spares the replicas. It begins when different sessions send 576 KiB inline within 50 ms, which 13 survey writers do, and ends 2 s after they last did.
+A flush then waits for a batch of 384 KiB, at most as long as the 576 KiB took. While a stripe is in progress the next batch grows, up to 1,920 KiB.
+The batch is written as a client's stripe would be, and each flush is committed with its references. That adds one round trip and the wait.
+A smaller batch goes inline, and three in a row end the combining. So does a stripe that fails or takes 500 ms, for 2 s.
+
+**Conversion** follows the writers by 30 s, without leases. Its invariants are in `conversion.h`.
+
+| | |
+|---|---|
+| Sources | Inline extents, and references to a writer's stripes that take 8% more space than wide ones. Extents that average under 512 bytes stay. |
+| Found by | A queue in the primary's memory. A new primary, or one whose queue overflows, scans the group for inline bytes, at 128 chunks a second. |
+| One conversion | Up to 1,920 KiB from 64 chunks, as one stripe and one mutation. A target runs four at a time, and none while a set awaits repair. |
+| A remainder | Below 40 KiB for each data fragment, it waits for the file's later writes. At the end, 128 KiB of inline bytes suffice. |

@@ -75,3 +75,49 @@ the log's tail took that slack away. One run each, except where noted:
 | Both | `ENOSPC` after 169 s. Each refused stripe was attempted five times, and its abandoned fragments took the collected space |
 | Both, and such a stripe is attempted once (chosen) | Finished in 58 and 53 s, with the stored bytes level |
 | The credits' change, and weights down to 1.6 margins while collecting | Finished in 125 s, with replicas near the end |
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### The ledger
+
+Each target has a `SpaceLedger`, which admits every fragment and every inline byte of a client (M10). A write may take the available
+bytes, less those that are promised to others. The store's figure falls with each append, to the byte.
+
+| Promise | For | Ends |
+|---|---|---|
+| **Balance** | One reserved file | With its writes to this disk, or the next map |
+| **Credit** | The inline writes of one primary to this backup | When they arrive, or the primary returns it |
+| **Grant** | One append | With its writes or its release, or 10 s after the last renewal |
+
+References, repairs, rewrites of stripes and copies for a rebuild need no admission. Only [the margins](capacity.md#as-a-disk-fills) limit them.
+
+#### Balances
+
+The manager measures the reserved files twice a second. When the map misstates them by an eighth of the unreserved space, it publishes
+each file's unwritten bytes, and each disk's share of their sum in proportion to its free space. A disk divides its share among the
+files. Writes send no message to a manager. While a disk has a share, a write must leave the other files' balances, and also:
+
+| Write | Leaves |
+|---|---|
+| Of a file without a reservation; inline bytes that the client could write as a stripe | Two margins, and the disk's whole published share. A debit may be for an overwrite, which uses no reservation |
+| Beyond the file's balance, if another file has one | A quarter of a margin plus the file's earlier excess, at most one margin |
+| Any other of a reserved file | A quarter of a margin for fragments, and nothing for inline bytes |
+
+Bytes that were refused inline become a stripe of the set's full width, which for a reserved file may use members of weight 0. If that
+fails too, they are sent inline again, and may then use the balance.
+
+#### Credits
+
+A primary commits inline bytes only within a credit from each streaming backup, and renews it when half is spent. A credit is at most
+1/32 of the margin, or 256 MiB. A reserved file has its own, which is returned after an idle second. Those for other files add up to
+at most half a margin, and are returned when less than that is left for them. A flush that exceeds a credit, as a reserved file's first in an idle group does, waits for one round trip to
+the backups, and the group's later requests wait behind it. A backup that is being resynchronized is not asked.
+
+#### Grants
+
+An append within one chunk is one atomic flush. Any other first obtains a grant from every member of its groups (C9), and renews it every 2 s.
+Members keep a grant through a change of primary, and honor it from their spare segments if another program fills the file system. If a member
+refuses, the client stores the append's stripes before it commits any reference to them. If that fails too, it releases the grants and
+repeats both until the append fails with `ENOSPC`.

@@ -93,3 +93,18 @@ This helps writers that open the file a few seconds before they start. Lease pre
 The store cleared a file row's optional fields with its last chunk, and so the stored layout. Every write and truncate carries
 the layout, which hid that, except where a resync removed a surplus chunk. Five of 400 seeds found it, once the replica checker
 compared layouts.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Spans
+
+While a set takes new stripes, a new file gets consecutive groups, chosen by its inode number: 8 for every 64
+targets, and on a smaller cluster one for each target, up to 8. They take its **spans** in turn. A file begins with four
+spans of 1 MiB, four of 2 MiB and so on, so that a small file spreads too. From about 8 GiB on, each has 2 GiB (`span_mib`).
+
+A stripe's references for one group are one request and one mutation (R9), for up to 64 chunks. A survey's fsync thus waits
+for one or two groups. Writers that move through spans together load one primary at a time, which columns avoid.
+
+Files of formats 1 and 2, and those created without stripes, have spans of one chunk.

@@ -28,7 +28,7 @@ delete or reopen a 2 TB file without work in proportion to it under the runtime 
 ## Measured
 
 On a busy machine, one run, with 42.5 million 16-byte extents in 1.9 million chunks (the commands are
-in docs/internals/storage.md):
+[below](#tests-and-benchmark)):
 
 | | |
 |---|---|
@@ -60,3 +60,91 @@ A fault test that kept refilling the file system hit an assertion in Debian's Ro
 log appends to a file writer that has already failed. The store's own test had kept the disk full for
 one second, less than the log's flush interval. The index now has a logger that writes no file, and
 the test reproduces the abort without it.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### The data directory
+
+Each data directory holds one log-structured store. Every mutation is appended once to a log of
+segment files, and that log is the data. RocksDB holds the extent maps that point into it. The
+segment log is also their write-ahead log, so RocksDB's own is off. The store keeps the replicas of groups
+and the [fragments of stripes](../../docs/internals/stripes.md#format) alike, as chunks.
+
+```
+identity.toml                    format version, cluster, server, disk index and disk ID
+segments/000000000017.segment    32 MiB, preallocated
+segments/000000000009.free       a dead segment that waits for reuse
+segments/000000000040.snapshot   the index journal: all rows at checkpoint 40,
+segments/000000000041.commit     and the changes of each later checkpoint
+segments/000000003800.archive    piece 0 of archive 38: packed blocks, with parity
+index/                           RocksDB, and a 16 MiB file named reserve
+metadata/                        the cluster map and the metadata backup
+damaged/1/                       files that the store could not use, if any
+```
+
+A server locks its directories with `flock` and formats those that are missing or empty. It refuses
+another cluster's or server's directory and a newer format. Each directory is one target. A new
+directory gets its position in `data_directories` as its `disk_index`, or else the lowest free index.
+The store is tested on ext4, XFS and tmpfs.
+
+### Recovery
+
+Recovery replays the frames after the checkpoint in sequence, writes a new checkpoint and continues
+in a new segment. Its time depends on the last checkpoint's age, not on the stored data. A rebuild of RocksDB has no
+timeout, and the server's other disks serve meanwhile.
+
+| Damaged part of a frame | Above every watermark | At or below a watermark |
+|---|---|---|
+| Payload | Torn write: the log ends before it | The frame is applied. Reading that extent fails and starts a repair |
+| Header or records | Torn write: the log ends before it | A loss, as described below |
+
+After 100 ms without writes, an empty frame records the watermark. Damage to the frames of the last
+100 ms before a crash is indistinguishable from a torn write. Replication covers this like an old
+disk: the server is never trusted alone, and another in-sync member has the write. Before the checkpoint, only payload bytes matter.
+
+### Space
+
+- Deleting a file or a group, or truncating more than 128 chunks, only drops a reference. The rows
+  are erased in the background, 128 every 2 ms. After such a truncate, the chunks beyond the new end
+  form a new **run** with its own file ID.
+- A segment without live bytes is freed by the next checkpoint. Its file is reused, or deleted after
+  20 s, or at once if less than 4 GiB is free.
+- Compaction copies the live bytes of segments that are at most half full, or less full than the
+  space that other programs leave, at up to 128 MiB/s. Each extent counts 64 bytes more, for its record. With
+  less than twice the reserve free, it takes those up to 90% full, at full speed. The source stays
+  until a checkpoint refers to the copies. Corrupt extents are reported and not copied.
+- The **reserve** is an eighth of the capacity, at least 64 MiB and at most 1 GiB. With less free
+  space, writes wait as long as compaction can free more, and so do the reads of their groups.
+  Otherwise writes fail with `ENOSPC`, while reads and deletions continue.
+- If another program fills the file system, two spare segments and `index/reserve` keep the store
+  running. Once the spare segments are full too, appends wait, and deletions free segments without
+  a checkpoint. If that program also takes the space of `index/reserve`, checkpoints retry every
+  200 ms, and a restart fails until some space is free.
+
+### Memory
+
+The stores share half of `memory_mib` evenly. Each sets aside 96 MiB for write
+buffers and checkpoints. Of the rest, 9/16 cache recent writes, and 1/16 each cache recent reads,
+decoded index rows, decoded packed blocks and RocksDB blocks. The rest is left for allocator overhead. A cached extent is
+charged for the whole network frame that it keeps alive. Outside the budget, each segment takes
+about 80 bytes, which is under 3 MiB for each TB.
+
+### Tests and benchmark
+
+`store_test` compares the store with a byte-array model across random crashes and full disks
+(`SEAMFS_STORE_SEED_COUNT` sets the number of seeds), and runs fault and real-disk tests. The comparison also runs on RocksDB and real
+files, with table files of 1 KiB and tiny caches. `SEAMFS_TEST_TINY_THRESHOLDS` gives a server the same thresholds, which
+`tests/cluster/test_tiny_thresholds.py` uses for restarts and lost disks under load. `bench/large_index.py` takes a cluster
+with a survey's index through restarts, a disk replacement, a truncate and a metadata recovery.
+`PackedIndexTest` compares blocks and archives with a map across kills and damage (`SEAMFS_INDEX_ROUND_COUNT`).
+`segment_parser_fuzzer` covers the parsers. `store_benchmark` runs the store without a network:
+
+```
+store_benchmark rewrite DIRECTORY --stores 6 --records 15000     # new, then recycled segments
+store_benchmark write DIRECTORY --queue-depth 1 --records 3000   # latency of an idle append
+store_benchmark write DIRECTORY --records 42500000 --record-bytes 16 --queue-depth 20000
+store_benchmark read DIRECTORY --records 100000 --record-bytes 16   # restart with that index
+index_size NEW_DIRECTORY 400 42500000 8 spans                    # writers, records, groups, layout
+```

@@ -99,3 +99,23 @@ surveys of 0.3 GB on three servers, it grew from 606 to 637 MiB after the cache 
 2 MiB over the last eight.
 
 The number of eager writes later went from 2 to 1 ([disk-throttle.md](../measurements/disk-throttle.md#an-fsync-after-every-record)).
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Writing
+
+A mutation changes the cached extent map at once and joins the open frame. That frame is written
+when it has 512 KiB, or as soon as no other write is in progress. Up to 8 threads copy frames into
+huge pages and write them with `O_DIRECT | O_DSYNC`. A mutation is reported as durable when its
+frame and all earlier ones are. A failed write, sync or index operation stops the store.
+
+A **checkpoint** writes the changed rows to the journal and then to RocksDB, after the frames that
+they describe are durable. It starts after 512 MiB of log, 50,000 changes or 5 s. If the index falls
+eight times that far behind, the log pauses. A new snapshot replaces the journal once the commits are
+larger than the old one and than 4 MiB, or number 16,384. While checkpoints exceed 4 MiB a second, as when a group is copied,
+that minimum is 256 MiB, and RocksDB compacts after 20 checkpoints instead of 4.
+
+The statistics `disk_writes_total`, `disk_written_bytes_total`, `disk_write_microseconds_total` and
+`disk_busy_microseconds_total` give the mean latency of a frame, and the rate while the disk is busy.

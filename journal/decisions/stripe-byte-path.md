@@ -69,3 +69,14 @@ core-seconds per GB in the servers.
 Inline writes became slower than in `0270fed`: records of 1,000 bytes by 9%, and the p99 of an idle fsync from 1.9 to
 3.4 ms. The cause was not isolated. Candidates are `SCHED_BATCH`, and the narrow index, whose eight groups load six
 primaries unequally.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Memory
+
+An idle connection holds no I/O buffer. Buffers of 32 KiB or more come from a pool
+(`common/block_pool.h`) that cuts them from 8 MiB regions by best fit and merges them when they are freed.
+Regions after the first use transparent huge pages. At most 256 MiB of wholly free regions stay mapped.
+The network threads of a server's further disks have up to seven pools of their own, which keep 32 MiB each.

@@ -104,3 +104,59 @@ the script then ignored that the flapping server gets fewer fragments. It has no
 With 1,600 MiB on tmpfs, 69% full, it passed in one run of 7 minutes, while 48 surveys were written and verified. The cluster
 was healthy 2 to 4 s after each server's return, and 9 s after a disk's replacement. At the end the fullest disk had 1.065
 times the bytes of the emptiest, and all stored 1.040 times as much as new surveys.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Repair
+
+Each set's **coordinator**, one of its members, runs a **maintainer**. It lists the members, selects stripes, and hands each to
+a member as a task. One pure function, `plan_stripe_action()`, decides every step of repair, collection, scrub and balancing.
+
+A set gets a new epoch when a member joins, restarts, is drained or becomes out. A member answers listings only at that epoch,
+and from then on refuses fragments of earlier ones. The maintainer then makes one pass, from wherever its cursor is. The members' digests sum
+to zero where all stripes are complete. Each store maintains one for every file, so a complete file costs one index row. In other files, the members
+compute 64 digests for each 8,192 fragments, and list only the buckets that differ. Stripes that lack several fragments are repaired first.
+At least once an hour, a pass reads the rows of all fragments.
+
+| The maintainer finds | It has the members |
+|---|---|
+| A missing fragment | Decode it on a member in an unused slot, which verifies it against the manifest. A member that is down is waited for until it is out. |
+| A corrupt fragment, which its holder reports and remembers across restarts | Decode it on its holder, if necessary extent by extent from other corrupt fragments |
+| A fragment on a draining member | Copy it, which makes it a duplicate |
+| A duplicate, from a resend or on a returned disk | Delete the copy on the fuller disk, once the stripe is complete and the other copy has been read from its disk |
+| Fewer slots than the stripe has fragments. Full disks do not count while all its holders have space. | Delete the stripe, after they have rewritten the live bytes as a narrower one, or inline |
+| Fewer than k fragments | Delete them if no file refers to the stripe. Otherwise the stripe is lost, and they stay. Without an intact manifest, they search all chunks of the file for references. |
+
+No stripe is rewritten while its group has recovered without one of its disks and has had no write since. If repair waits
+for that, `seamfs status` asks for the disk, another server or `seamfs accept-loss`.
+
+A fragment is decoded in **partial sums**: k holders form a chain, and each adds a multiple of its fragment to the sum that it passes on.
+No link carries more than one fragment of it. If the chain fails or its result is wrong, the destination reads the fragments itself.
+Each holder first verifies its fragment against the manifest, also for a scrub. Parity waits for the repair of data that fails this check.
+The destination is the least busy of several draws, so a replaced disk gets only its share, and balancing fills it later.
+
+A set runs 1 to 32 tasks for each member. The count falls to 4 while a transfer takes over 20 ms, or to 1.5 at 12 ms if clients write. It falls
+further while their puts or flushes take over 1.6 times as long as usual. Collection runs at least 8 while it rewrites nothing.
+Regardless of these delays, the count rises until repair has this share:
+
+| Missing fragments | Bytes that repair transfers for each byte that writers store |
+|---|---|
+| One | 1/8 |
+| Two or more, but fewer than m | 1/2 |
+| Two or more, and no parity is left | 2 |
+
+`seamfs status` shows the bytes, the rate and the remaining time of a repair. When every stripe is complete, the manager
+removes the draining and out members from the set. One that returns with fragments joins it again.
+
+`seamfs scrub` also checks all parity. Each holder reads its fragment from the disk and returns a linear **signature** of 1 KiB.
+Parity is computed again only if its signatures are not the parity of the data's. The coordinator
+reports its position to the manager, so the next one continues there. The pass waits while a member is down or the set is under repair.
+
+### Balancing and widening
+
+| In the background | While |
+|---|---|
+| Fragments move to emptier members of their set. Reading a moved fragment takes two more round trips. | A disk's fill exceeds another's by 10% of its size, or it is over half full and has 8% more. Also beside a repair. |
+| A narrow stripe is rewritten | It takes 8% more space than a new one would |

@@ -40,3 +40,27 @@ the survey saved 221 batches a second, against 226 afterwards. Only this option 
 Two fragments in one failure domain would be cheap, but such a stripe survives one loss less. The stripe is
 rewritten instead. On clusters with no more servers than a stripe has fragments, removing a server therefore
 rewrites all full-width stripes through one coordinator. Adding the replacement first avoids that.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Lost stripes
+
+If stripes are lost, `seamfs status` names the missing disks and the files. It reports a possible loss too if
+the disks of more than m slots have gone or become old copies since the last repair, because a stripe may then have no
+fragment left to list. Repair completes when enough of the disks are back. Until then such a set takes no new
+stripes, so that mounting the disks hides none. Writes go to other sets, or inline.
+
+`seamfs accept-loss` gives the lost stripes up. Their bytes then read as `EIO` until they are written again,
+and the rest of each file stays readable. Their remaining fragments are kept, so a disk that returns later
+still restores them. A drain does not complete while its disk has such a fragment that no other slot can take.
+The same holds for a [retained stripe](stripe-collection.md#collection) that would be left with k or fewer fragments. A draining disk that is down may
+have a fragment of any of these stripes, so it stays in its set until it returns or is removed. No drain delays `accept-loss`.
+
+A disk's **watermark** rises while it gets fragments, and reaches etcd within 7 s. A lower one reveals an old copy. If all holders
+of a stripe are rolled back by less than that time, its bytes read as `EIO`, and only a scrub reports them.
+
+Complete stripes survive m lost servers without an operator, and those of the last seconds two. A rack counts as two. With more missing, status says so, and
+`seamfs holes` fails until the set is repaired. A commit waits for three replicas, though, so a file
+survives only two in every case.

@@ -79,3 +79,20 @@ fails. No seed found the removal of the lease-age check in 30 s, so it has only 
   preempted poller would then delay every request.
 - Three writers read bytes under each other's write leases, twice per trace. P6 requires a callback each time, so 334 traces take at least
   2.7 s at 2 ms, which is about the whole target. Read leases on those bytes would revoke the neighbour's pattern, and were not tried.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### A writer's own reads
+
+stdio reads the block around every seek, so a writer often reads holes or the end of its file. If a client that has written within
+a second meets a hole under its own leases, it takes a **snapshot**: the size, and the extents of the next 256 MiB. Each hole in
+it then needs no request while the client keeps a lease on it from before the snapshot (C8).
+
+If the read meets the end of the file, the client first asks every group for a **tail lease**: a read lease from there to the largest
+offset, which revokes nothing. If all grant it whole, the size is exact, and the client also keeps the last 16 extents that it saves.
+
+A revoke, a lost write, or a second without reads or without writes ends both. Each snapshot that meets another node or answers fewer
+than 16 reads doubles the number of reads before the next, up to 4,096. Zeros below an unsaved write are still read from the
+servers, because they would never have existed if that write were lost.

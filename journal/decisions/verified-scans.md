@@ -79,3 +79,39 @@ cache of 58 MiB. Every record and name was right.
 
 The replacement is slow because each inline chunk is one step of a resync, however few bytes it has. The run was not designed to
 cover references or fragments.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Scrub
+
+When a target starts a scrub, it also checks each group that it leads, in pages of up to 128 chunks every 20 ms. Commits do not wait.
+A primary also starts one by itself, until some scrub has compared every page on all replicas, because 0.2.0 can have left differences.
+
+- The backups return each chunk's version and a digest of its written ranges, writers and stripes. Chunks that were written
+  meanwhile are skipped.
+- For each stripe that the page refers to and that it has not just found, the primary asks its holder, and if necessary the whole set, for a fragment. It reports
+  nothing while absent disks could have the stripe.
+
+`ChunkMerger` repairs each chunk that differs (D6). It asks the streaming backups for the chunk, at one point of the stream. These
+copies have applied the same mutations, so their extents are current. It submits their union as a write that keeps the extents' versions,
+without the ranges that clients have changed meanwhile. Unverified extents are left out, and so are those of formats 1 to 3, which
+may be remains of a truncate. Nothing is restored to a primary without any state of the file, which may have skipped a truncate. What still differs is a finding, and is left to the operator.
+
+Every member stores the position and the findings: up to 8 ranges in each of 256 files. Further files are covered whole, as up to 2,048 ranges of inodes,
+and a scrub lists them once there is room. `seamfs status`
+names the files and exits with 1, until they are deleted or a later scrub finds them consistent. While bytes are missing, each backup that
+begins to stream starts a scrub at the first of them.
+
+A backup names its findings when it is attached, and the primary adopts them, so that they outlast a handover. If the backup needs a
+resync, the findings of that resync count instead. A scrub clears no finding unless it has compared three copies and every holder that is not out is attached, and none of a member that is still in its resync.
+
+### Key directory
+
+Keys that differ only in their last byte form a **bucket**. For each, RocksDB has a row under `~` and their common bytes, with
+the last bytes and the key of the next bucket. Every scan and every snapshot is compared with this chain, which is read by point
+lookups. After a mismatch, a scan of the cache is repeated from disk, and a scan from disk makes the store rebuild RocksDB.
+
+The directory is not in the journal. The key `}` holds 1 plus the checkpoint that it reflects. If that is missing or old,
+as after an upgrade, the start builds the directory from all rows.

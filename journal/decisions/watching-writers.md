@@ -37,3 +37,12 @@ and 4.8 to 5.2 s of CPU in 5 s, and the manager got 142 to 146 requests a second
 
 Messages are grouped by their text without numbers and quoted names, in the command. Kinds in the protocol would be exact, but every
 producer, in the manager and in the command, would have to maintain one.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Stalled writers
+
+Each renewal, and the close of a session, lists every written handle's write count, highest run and stride. From these the manager's `WriterTable` derives
+the writer states, which only reports use. It is in memory; the record of a silent session keeps 16 of its handles for the next leader.

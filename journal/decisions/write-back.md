@@ -69,3 +69,35 @@ The goal was 1.0 core-second per GB, or 47 µs per record. **It is missed.** A p
 With 2 writers the same code needs 0.74 core-seconds per GB, with 16 writers 1.2. The difference to 400 writers is
 mostly cold caches and wake-ups among the processes of one machine. A release costs its server about 1% of a record's
 CPU time, so releases were not merged further.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Write-back
+
+A flush carries all dirty bytes of one chunk. If one of them overlaps a flush in flight, the chunk
+waits for that flush. Adjacent writes travel as one extent of up to 64 KiB.
+
+The chunks of one file that are sent together form a batch. A large batch is written as a
+[stripe](stripe-back-pressure.md#writing), and its references travel as one request to each group. Otherwise each flush carries its bytes
+inline. After an acknowledgement, the client sends one lazy release for each lease.
+
+| A dirty chunk is sent | When |
+|---|---|
+| At once | 1,536 KiB were written to all chunks that wait. Without stripes: 4 MiB, or 512 KiB to this chunk |
+| After 1 ms | The client has not written for a second |
+| Within 20 ms | Otherwise, by a periodic timer |
+| Within 160 ms, in place of those two | With stripes, while writes continue at a rate that fills 256 KiB by then |
+| On demand | fsync, close, unlock, a namespace change, a callback, a revoke or a full cache. With stripes, the file's other dirty chunks are sent too |
+
+So a `write` under a lease normally makes no system call, and the records before an fsync share a stripe and
+one message per primary. No new flush starts while those in flight to its primary cover 24 MiB, or 4 MiB without stripes.
+
+Another node's read does not cut a growing batch short, but waits for it. If the writes pause meanwhile, the writer may be
+waiting for that reader, so reads flush at once for the next 50 ms to 10 s.
+
+A flush that is refused for lack of space is kept, and one for each group is repeated
+every 250 ms (C7). After any other refusal its bytes are lost. Every handle that is open on the file then fails `write`,
+`fsync` and `close`: with `ESTALE` for a deleted file, and `EIO` otherwise (P7). Handles opened later work, except that they
+report the loss of bytes for which an `fsync` or `close` had returned `ENOSPC`.

@@ -34,3 +34,21 @@ servers that verify each stripe before its commit, which would read every byte o
 
 `WriteOnceFaultTest` crashes primaries and holders during repeats and overwrites, and passed 400 seeds.
 The survey's rate is in [the measurement](../measurements/write-once-and-quota-cost.md).
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Write-once files
+
+The map marks these files and gives each its writable header (M14). The mark changes at the end of a freeze, as a seal does. For a file that inherits it,
+the signed layout says so, and leases and flushes wait until the primary's map has reached the file's creation.
+
+The primary divides a flush when it orders it. The parts in holes are committed as usual, at the cost of one index query for each extent. `RepeatChecker`
+then reads the saved and the flushed bytes of the other parts, from stripes if necessary, 16 chunks at a time, and the response lists the ranges that differ.
+An identical reference, as in a resend, needs no read. No other request waits for a comparison, and no lease request is answered `is_overwritten`.
+
+A holder never replaces a fragment, and a fragment's address includes its inode, so no reference reaches another file's bytes. A client's put carries its
+session's signature from the manager, without which it could give another member a conflicting copy. The stripe's own session still can. So before a
+task completes such a stripe, uses a duplicate, deletes it or reports it as lost, it compares the shapes, the manifests and the duplicates' bytes. If they
+conflict, it rewrites the stripe from the holders that the references name. The same holds for sealed files. Bytes that a replica was found to lack (D5) count as saved.

@@ -54,3 +54,46 @@ client asks for the shortest recent length, and a longer record then costs a sec
 
 [The manual](../../docs/performance.md#segyio-and-other-write-patterns) has later runs with full records on an idle machine. Their delay comes from a
 TUN device with eight queues and 64 KB packets, which carries the survey at 0.7 to 1.1 GB/s.
+
+## Details of the design
+
+These describe commit cb35149c.
+
+### Write leases
+
+A write without a pattern asks for exactly its bytes, from all of its groups at once: one round trip.
+It enters the cache whole. While it waits for a later chunk it holds back revokes of the earlier ones
+(C6), for 20 ms at first and twice as long after each loss. A write within one chunk also completes
+if another node's concurrent write of the same bytes is saved while it waits.
+
+| Pattern | Recognized by | First lease |
+|---|---|---|
+| Strided | Three equally spaced runs of adjacent writes among the first 12 unleased writes, or the 12 after a successful pattern | 4,096 slots |
+| Sequential | Three adjacent writes of one size, or eight of any size | 32 times the write |
+| Periodic | Any sequence of up to 511 writes that repeats for more than one period, or for 16 irregular writes | 4,096 slots for each of its ranges |
+| One slot among others | More equally spaced writes among the last 1,024, in any order, than chance explains | 4,096 slots |
+| Backlog | A **late** write, in a slot that a strided pattern has passed: in a gap that it left, or the third in consecutive slots | The rest of the gap, or 32 slots |
+| From the previous file | One of the first eight unleased writes lies in its slots | 4,096 slots for each |
+| Hinted | `hint_writes` | The whole pattern |
+
+The lease is requested from all groups that it touches, at once. When half is used, four times as
+much is requested. A file has up to eight guesses (the first two kinds), 64 backlogs and 256 other patterns. Writes may be out of order by 64 slots.
+Late writes start only backlogs and periodic patterns. A grant that was cropped is requested again after 1, 2, 4, … misses.
+
+| A pattern ends, and releases its leases | When |
+|---|---|
+| Revoked | At once for a skipped slot, the next one, or before its eighth write. Otherwise at the revoked slot |
+| The stride has changed | A writer with one slot in each row writes a record between its future slots. The next first lease has only as many slots as the last two strides had, and grows when a write passes it |
+| Idle | After 2,048 other writes, or 256 for a backlog. Hints stay |
+
+A pattern is successful after eight writes and one for each group. After a failure none of its kind starts during the next 4 unleased
+writes, and each further failure doubles that, up to 8,192.
+
+Without a pattern, the first write of a record also asks for the extent of recent records that began
+with a write of its size. If their lengths vary it asks for the longest, and after a revoke for the
+shortest. Like all speculation, that part of the request is cropped at a conflict and revokes nothing.
+
+After an acknowledgement the client releases the lease up to the flushed bytes (L2). The message travels
+with the next batch to that server, at close, or after 5 ms per server in the cluster (at least 250 ms,
+at most 1.5 s, plus up to half of that). Bytes that needed a lease twice keep it, for up to 1,024 ranges
+per file.

@@ -1,4 +1,5 @@
-// Measures the production store without network or replication. See docs/internals/storage.md.
+// Measures the production store without network or replication.
+// See journal/decisions/storage-layout.md.
 
 #include <sys/resource.h>
 
