@@ -130,9 +130,10 @@ def test_truncate_passes_an_append_that_waits_for_space(private_cluster, small_m
         nonlocal process
         process = subprocess.Popen(command, stderr=subprocess.PIPE, env={"LC_ALL": "C"})
         try:
-            process.communicate(timeout=3)
+            errors = process.communicate(timeout=3)[1]
         except subprocess.TimeoutExpired:
             return True
+        assert process.returncode == 0 or b"No space left on device" in errors, errors
         return False
 
     try:

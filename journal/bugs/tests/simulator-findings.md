@@ -77,4 +77,4 @@ client, a 3 s idle interval has 95,680 frames/s, and a record under load costs 7
 subscriber cannot say which revision it already has. That is unchanged.
 
 `--mode beyond --seed 71053` failed on ad192c50 with a correct `EIO`. A stripe was acknowledged with five of its six fragments, and three servers then returned with old disks.
-The checker excused only more swapped servers than parity fragments. With three parity fragments, it now also excuses three servers if a referenced stripe lacks one fragment at that swap.
+The checker excused only more swapped servers than parity fragments. With three parity fragments, it now also excuses three servers for the bytes of each referenced stripe that lacks one fragment at that swap. The first version excused all files.

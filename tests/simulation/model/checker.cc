@@ -217,10 +217,18 @@ Status check_open_pair(const History& history, const Operation& first, const Ope
 }
 
 bool may_lack_fragments(const History& history, const Operation& operation) {
-  const auto& interval = history.missing_fragments;
-  return interval && operation.has_failed_with(EIO) &&
-         operation.status.error().message.starts_with("too few intact fragments") &&
-         operation.finish_time >= interval->begin && operation.start_time <= interval->end;
+  if (!operation.has_failed_with(EIO) ||
+      !operation.status.error().message.starts_with("too few intact fragments")) {
+    return false;
+  }
+  const auto is_during = [&](const TimeInterval& interval) {
+    return operation.finish_time >= interval.begin && operation.start_time <= interval.end;
+  };
+  return (history.missing_fragments && is_during(*history.missing_fragments)) ||
+         std::ranges::any_of(history.incomplete_stripes, [&](const IncompleteStripe& stripe) {
+           return stripe.inode == operation.inode && stripe.ranges.overlaps(operation.range) &&
+                  is_during(stripe.interval);
+         });
 }
 
 }  // namespace

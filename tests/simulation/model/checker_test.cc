@@ -298,6 +298,17 @@ TEST_F(CheckerTest, ErrorNeedsACause) {
   EXPECT_THAT(get_violation(), HasSubstr("without a cause"));
 }
 
+TEST_F(CheckerTest, IncompleteStripeExcusesOnlyReadsOfItsBytes) {
+  run_operation(kReader, {.kind = kRead, .range = kRecord},
+                make_error(EIO, "too few intact fragments"));
+  history.incomplete_stripes = {{3, RangeSet(kRecord), {0s, 1s}},
+                                {2, RangeSet({100, 200}), {0s, 1s}},
+                                {2, RangeSet(kRecord), {1s, 2s}}};
+  EXPECT_THAT(get_violation(), HasSubstr("error without a cause"));
+  history.incomplete_stripes.push_back({2, RangeSet({99, 200}), {0s, 1s}});
+  EXPECT_EQ(get_violation(), "");
+}
+
 TEST_F(CheckerTest, SyncKeepsFailingAfterALoss) {
   history.record_session_loss(kWriter);
   run_operation(kWriter, {.kind = kSync}, make_error(EIO, "lost"));

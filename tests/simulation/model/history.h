@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "shared/common/range_set.h"
 #include "shared/common/result.h"
 #include "simulation/model/content.h"
 
@@ -80,6 +81,14 @@ struct Suspension {
   TimeInterval interval;  // Ends when the client has reclaimed its writes.
 };
 
+// A stripe lacked its last fragment (S2) when as many servers as it has parity fragments lost
+// disks.
+struct IncompleteStripe {
+  InodeId inode = 0;
+  RangeSet ranges;  // Of the file, which refer to the stripe.
+  TimeInterval interval;
+};
+
 // What the applications did and saw, and the events that permit errors and lost writes.
 struct History {
   // The reference stays valid.
@@ -131,6 +140,7 @@ struct History {
   std::vector<const Operation*> unlinks;
   // More disks than parity replaces may be unmounted, so reads may find too few fragments.
   std::optional<TimeInterval> missing_fragments;
+  std::vector<IncompleteStripe> incomplete_stripes;  // The same, for their bytes only.
   std::map<SessionId, Tick> session_losses;
   std::map<SessionId, Tick> disconnects;
   std::map<SessionId, std::map<uint64_t, Suspension>> suspensions;  // By lease generation.

@@ -1,5 +1,7 @@
 #include "simulation/runner/disk_destruction.h"
 
+#include <ranges>
+
 #include "shared/common/escape.h"
 #include "shared/common/test_hooks.h"
 #include "simulation/cluster/scripted_file.h"
@@ -108,8 +110,8 @@ class DiskDestruction {
         remaining_indexes[address].insert(shape.index);
       }
       // An old image may refer to a stripe of which no fragment remains, because it was collected.
-      for (const StripeAddresses& addresses : disk.referenced_stripes) {
-        lost_stripes_.insert(addresses.begin(), addresses.end());
+      for (const auto& [address, ranges] : disk.referenced_stripes | std::views::join) {
+        lost_stripes_.insert(address);
       }
     }
     // No simulated time passes from here to the power loss, so no stripe is written meanwhile.
@@ -119,8 +121,8 @@ class DiskDestruction {
           read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
       // The disk of a stopped server is an old image too.
       if (cluster_.get_server_node(get_server_id(target)).is_crashed()) {
-        for (const StripeAddresses& addresses : disk.referenced_stripes) {
-          lost_stripes_.insert(addresses.begin(), addresses.end());
+        for (const auto& [address, ranges] : disk.referenced_stripes | std::views::join) {
+          lost_stripes_.insert(address);
         }
       }
       for (const auto& [address, shape] : disk.fragments) {

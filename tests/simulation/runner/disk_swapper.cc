@@ -30,7 +30,7 @@ StoredDisk read_disk_image(const DiskImage& image, const ClusterOptions& options
   node.get_runtime().run_exclusive([&] {
     for (GroupId group = 0; group < options.manager.group_count; ++group) {
       result.versions.push_back(store->get_group_version(group));
-      result.referenced_stripes.push_back(list_referenced_stripes(*store, group));
+      result.referenced_stripes.push_back(list_referenced_ranges(*store, group));
     }
     result.fragments = list_stored_fragments(*store);
     for (const StripeSetId set : store->list_stripe_sets()) {
@@ -99,7 +99,11 @@ void DiskSwapper::swap_disks() {
 
 void DiskSwapper::swap_disk(TargetId target) {
   swapped_servers_.insert(get_server_id(target));
-  if (!parity_excess_time_ && may_exceed_parity()) parity_excess_time_ = cluster_.get_time();
+  const uint32_t parity_count = cluster_.get_options().manager.stripes.parity_count;
+  if (swapped_servers_.size() > parity_count && !parity_excess_time_) {
+    parity_excess_time_ = cluster_.get_time();
+  }
+  if (swapped_servers_.size() == parity_count && parity_count >= 3) find_incomplete_stripes();
   store_disk(target);
   const std::vector<StoredDisk>& disks = stored_disks_.at(target);
   if (disks.size() == 1 || random_.draw_boolean(0.35)) {
@@ -121,12 +125,8 @@ void DiskSwapper::swap_disk(TargetId target) {
 
 // With three or more parity fragments, a stripe is acknowledged before its last fragment. Until
 // that one is stored, the stripe tolerates one swapped server less.
-bool DiskSwapper::may_exceed_parity() const {
-  const uint32_t parity_count = cluster_.get_options().manager.stripes.parity_count;
-  if (swapped_servers_.size() > parity_count) return true;
-  if (swapped_servers_.size() < parity_count || parity_count < 3) return false;
-
-  StripeAddresses referenced_stripes;
+void DiskSwapper::find_incomplete_stripes() {
+  ReferencedRanges referenced_ranges;
   std::map<stripe::StripeAddress, std::set<uint32_t>> fragment_indexes;
   std::map<stripe::StripeAddress, uint32_t> widths;
   const auto add_fragments = [&](const StoredDisk& disk) {
@@ -136,8 +136,10 @@ bool DiskSwapper::may_exceed_parity() const {
     }
   };
   const auto add_references = [&](const StoredDisk& disk) {
-    for (const StripeAddresses& addresses : disk.referenced_stripes) {
-      referenced_stripes.insert(addresses.begin(), addresses.end());
+    for (const ReferencedRanges& stripes : disk.referenced_stripes) {
+      for (const auto& [address, ranges] : stripes) {
+        for (const ByteRange range : ranges.list_ranges()) referenced_ranges[address].insert(range);
+      }
     }
   };
   for (const TargetId target : list_targets(cluster_)) {
@@ -152,9 +154,18 @@ bool DiskSwapper::may_exceed_parity() const {
     add_fragments(disks.back());
     add_references(disks.back());
   }
-  return std::ranges::any_of(referenced_stripes, [&](const stripe::StripeAddress& address) {
-    return fragment_indexes[address].size() + 1 == widths[address];
-  });
+  for (const auto& [address, ranges] : referenced_ranges) {
+    if (fragment_indexes[address].size() + 1 != widths[address]) continue;
+    incomplete_stripes_.push_back({address.inode, ranges, {.begin = cluster_.get_time()}});
+  }
+}
+
+void DiskSwapper::record_missing_fragments(History& history) const {
+  if (parity_excess_time_) history.missing_fragments = {*parity_excess_time_, cluster_.get_time()};
+  history.incomplete_stripes = incomplete_stripes_;
+  for (IncompleteStripe& stripe : history.incomplete_stripes) {
+    stripe.interval.end = cluster_.get_time();
+  }
 }
 
 void DiskSwapper::store_disk(TargetId target) {
@@ -244,7 +255,8 @@ bool DiskSwapper::return_disks_of_stripe(uint32_t corrupt_count) {
         read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
   }
   for (const auto& [id, group] : cluster_.get_map().groups) {
-    for (const auto& address : mounted_disks.at(group.primary()).referenced_stripes.at(id)) {
+    for (const auto& [address, ranges] :
+         mounted_disks.at(group.primary()).referenced_stripes.at(id)) {
       if (complete_stripe(address, mounted_disks, corrupt_count)) return true;
     }
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/cluster/cluster_operator.h"
+#include "simulation/model/history.h"
 #include "simulation/runner/stripe_checker.h"
 
 namespace seamfs::simulation {
@@ -13,7 +14,7 @@ struct StoredDisk {
   DiskImage image;
   std::vector<Version> versions;  // By group.
   std::map<stripe::StripeAddress, stripe::FragmentShape> fragments;
-  std::vector<StripeAddresses> referenced_stripes;  // By group.
+  std::vector<ReferencedRanges> referenced_stripes;  // By group.
   std::map<StripeSetId, Version> watermarks;
 };
 
@@ -37,10 +38,8 @@ class DiskSwapper {
   // Mounts the disks that the status names, one at a time, until the cluster is fully redundant.
   // For an undecodable stripe, it replaces the old copies of disks by those with its fragments.
   void return_missing_disks();
-  // Returns from when a stripe may have lacked more fragments than parity replaces, if ever.
-  [[nodiscard]] std::optional<Duration> get_parity_excess_time() const {
-    return parity_excess_time_;
-  }
+  // Records the bytes that may have lacked more fragments than parity replaces, until now.
+  void record_missing_fragments(History& history) const;
 
  private:
   enum class Age { kCurrent, kDetectablyOld, kUndetectablyOld };
@@ -49,7 +48,7 @@ class DiskSwapper {
   void swap_disks();
   void swap_disk(TargetId target);
   void store_disk(TargetId target);
-  [[nodiscard]] bool may_exceed_parity() const;
+  void find_incomplete_stripes();
   [[nodiscard]] Age get_age(TargetId target, const StoredDisk& disk) const;
   // Returns the group for which it has mounted a disk.
   std::optional<GroupId> return_disk_of_group(const std::vector<wire::WaitingGroup>& groups,
@@ -72,6 +71,7 @@ class DiskSwapper {
   std::map<TargetId, Age> old_targets_;                       // Since the last full replication.
   std::set<ServerId> swapped_servers_;                        // The same.
   std::optional<Duration> parity_excess_time_;
+  std::vector<IncompleteStripe> incomplete_stripes_;
   Duration rejoin_deadline_{};
   bool is_stopped_ = false;
 };

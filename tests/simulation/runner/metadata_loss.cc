@@ -141,18 +141,19 @@ class MetadataLoss {
     return groups;
   }
 
-  // If each of `lost_groups` has kept a disk, a salvage must return every size and saved record.
+  // A salvage must return the sizes and saved records of each group that has kept a disk.
   Status accept_loss_and_check_files(const std::set<GroupId>& lost_groups) {
     SEAMFS_COVER("fault.beyond_filled_disks_removed");
-    const bool is_data_intact = std::ranges::all_of(lost_groups, [this](GroupId id) {
-      return count_remaining_disks(cluster_.get_map().groups.at(id)) > 0;
+    std::set<GroupId> salvaged_groups = lost_groups;
+    std::erase_if(salvaged_groups, [this](GroupId id) {
+      return count_remaining_disks(cluster_.get_map().groups.at(id)) == 0;
     });
     operator_.accept_loss();
     SEAMFS_RETURN_IF_ERROR(files_.connect_client());
-    SEAMFS_RETURN_IF_ERROR(files_.check_files(lost_groups));
-    if (!is_data_intact) return {};
+    SEAMFS_RETURN_IF_ERROR(files_.check_files({lost_groups}));
+    if (salvaged_groups.empty()) return {};
     operator_.salvage_files({});
-    return files_.check_files(lost_groups, /*is_salvaged=*/true);
+    return files_.check_files({lost_groups, salvaged_groups});
   }
 
   void schedule_store_return(SimulatedMetadata::Contents contents) {

@@ -62,8 +62,8 @@ Status SavedFiles::truncate_file(ScriptedFile& handle, File& file) {
   return handle.truncate(file.size);
 }
 
-Status SavedFiles::check_files(const std::set<GroupId>& lost_groups, bool is_salvaged) {
-  for (File& file : files_) SEAMFS_RETURN_IF_ERROR(check_file(file, lost_groups, is_salvaged));
+Status SavedFiles::check_files(const Losses& losses) {
+  for (File& file : files_) SEAMFS_RETURN_IF_ERROR(check_file(file, losses));
   return {};
 }
 
@@ -88,7 +88,7 @@ void SavedFiles::restore_name(const File& file, const std::string& found_name) {
   }
 }
 
-Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups, bool is_salvaged) {
+Status SavedFiles::check_file(File& file, const Losses& losses) {
   if (!look_up(kRootInode, file.name)) restore_name(file, std::to_string(file.inode));
   auto inode = look_up(kRootInode, file.name);
   if (get_error_code(inode) == ENOENT) {
@@ -103,10 +103,23 @@ Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups, 
   file.is_unlinked = false;
   ScriptedFile handle(cluster_, 0, file.name);
   const FileLayout layout = cluster_.get_layout(handle.get_inode());
+  const auto is_destroyed = [&](GroupId group) {
+    return losses.groups.contains(group) && !losses.salvaged_groups.contains(group);
+  };
   const bool is_size_lost = std::ranges::any_of(
-      layout.list_all_groups(), [&](GroupId group) { return lost_groups.contains(group); });
+      layout.list_all_groups(), [&](GroupId group) { return losses.groups.contains(group); });
+  uint64_t min_size = file.size;
+  if (!losses.salvaged_groups.empty() &&
+      std::ranges::any_of(layout.list_all_groups(), is_destroyed)) {
+    min_size = 0;
+    for (const auto& [offset, bytes] : file.records) {
+      if (bytes.front() == '\0' || is_destroyed(layout.get_group(offset))) continue;
+      min_size = offset + bytes.size();
+    }
+  }
   if (const auto size = handle.get_size();
-      size != file.size && !(is_size_lost && !is_salvaged && get_error_code(size) == EIO)) {
+      size ? *size < min_size || *size > file.size
+           : !is_size_lost || !losses.salvaged_groups.empty() || size.error().code != EIO) {
     return make_violation("wrong size after a metadata loss\n  {} inode={} expected={}: {}",
                           file.name, file.inode, file.size,
                           size ? std::to_string(*size) : size.error().message);
@@ -115,8 +128,7 @@ Status SavedFiles::check_file(File& file, const std::set<GroupId>& lost_groups, 
     const auto bytes = handle.read({offset, offset + expected.size()});
     if (bytes == (offset < file.size ? expected : "")) continue;
     const bool needs_size = expected.front() == '\0';
-    const bool is_lost = (!is_salvaged && lost_groups.contains(layout.get_group(offset))) ||
-                         (needs_size && is_size_lost);
+    const bool is_lost = is_destroyed(layout.get_group(offset)) || (needs_size && is_size_lost);
     if (is_lost && get_error_code(bytes) == EIO) continue;
     return make_violation("wrong bytes after a metadata loss\n  {} inode={} offset={}: {}",
                           file.name, file.inode, offset,

@@ -222,9 +222,7 @@ class Scenario {
     if (!disk_swapper_) return;
     disk_swapper_->return_missing_disks();
     fault_intervals[swap_index].end = cluster_.get_time();
-    if (const auto begin = disk_swapper_->get_parity_excess_time()) {
-      workload_.get_history().missing_fragments = {*begin, cluster_.get_time()};
-    }
+    disk_swapper_->record_missing_fragments(workload_.get_history());
   }
 
   Status check_no_blocking_read() {

@@ -82,15 +82,24 @@ std::map<stripe::StripeAddress, stripe::FragmentShape> list_stored_fragments(Sto
 
 StripeAddresses list_referenced_stripes(Store& store, GroupId group) {
   StripeAddresses addresses;
+  for (const auto& [address, ranges] : list_referenced_ranges(store, group)) {
+    addresses.insert(address);
+  }
+  return addresses;
+}
+
+ReferencedRanges list_referenced_ranges(Store& store, GroupId group) {
+  ReferencedRanges ranges;
   for (const FileState& file : store.list_files(group, 0, kMaxListCount)) {
     for (const ChunkInfo& info : store.list_chunks({group, file.inode, 0}, kMaxListCount)) {
       const ChunkId chunk{group, file.inode, info.index};
       for (const Extent& extent : store.list_references(chunk, chunk.get_range()).extents) {
-        addresses.insert({extent.reference.set, file.inode, extent.reference.stripe});
+        ranges[{extent.reference.set, file.inode, extent.reference.stripe}].insert(
+            extent.get_range());
       }
     }
   }
-  return addresses;
+  return ranges;
 }
 
 StoredStripes read_stored_stripes(SimulatedCluster& cluster) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "shared/common/range_set.h"
 #include "shared/stripe/stripe_format.h"
 #include "simulation/cluster/simulated_cluster.h"
 
@@ -17,6 +18,7 @@ struct StoredFragment {
   Result<ChunkData> data;
 };
 using StripeAddresses = std::set<stripe::StripeAddress>;
+using ReferencedRanges = std::map<stripe::StripeAddress, RangeSet>;
 using StoredStripes = std::map<stripe::StripeAddress, std::vector<StoredFragment>>;
 
 // Reads all fragments from the stores of the running targets.
@@ -27,6 +29,8 @@ std::map<stripe::StripeAddress, stripe::FragmentShape> list_stored_fragments(Sto
 
 // The same for the stripes to which its copy of `group` refers.
 StripeAddresses list_referenced_stripes(Store& store, GroupId group);
+// Also returns the ranges of the file that refer to each stripe.
+ReferencedRanges list_referenced_ranges(Store& store, GroupId group);
 
 // True if a stripe lacks a fragment, and duplicates leave no server without one of its others.
 bool has_stripe_without_free_server(SimulatedCluster& cluster);

@@ -1,5 +1,7 @@
 #include "simulation/runner/writer_loss.h"
 
+#include <ranges>
+
 #include <set>
 
 #include "shared/common/test_hooks.h"
@@ -142,8 +144,8 @@ class WriterLossRun {
     for (const TargetId target : list_targets(cluster_)) {
       const StoredDisk disk =
           read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
-      for (const StripeAddresses& addresses : disk.referenced_stripes) {
-        referenced_stripes.insert(addresses.begin(), addresses.end());
+      for (const auto& [address, ranges] : disk.referenced_stripes | std::views::join) {
+        referenced_stripes.insert(address);
       }
       for (const auto& [address, shape] : disk.fragments) {
         stripes[address].first.insert(shape.index);
