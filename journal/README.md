@@ -20,6 +20,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Keeping fragments away from commits](decisions/commit-latency.md)
 - [A commit waits for three of four members](decisions/commit-quorum.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
+- [Corner cases that the manual leaves out](decisions/corner-cases.md)
 - [Demotion once commits wait only for a quorum](decisions/demotion-after-quorums.md)
 - [Tests that do not race the failure detector](decisions/deterministic-ci.md)
 - [Directory quotas](decisions/directory-quotas.md)
@@ -108,6 +109,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 - [Applications beside CephFS](measurements/applications-beside-cephfs.md)
 - [Baseline](measurements/baseline.md)
+- [Details of the benchmark's method](measurements/benchmark-method.md)
 - [One server with eight disks, and 24 GB/s](measurements/core-scaling.md)
 - [What the fixes of 0.3.0 cost a survey](measurements/cost-of-the-fixes.md)
 - [What the redesigns of 0.4.0 cost a survey](measurements/cost-of-the-redesigns.md)
@@ -123,6 +125,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Stripes on 6 to 160 machines](measurements/fleet-stripes.md)
 - [From 6 to 320 servers](measurements/fleet.md)
 - [Measurements of 0.2.0](measurements/measurements-0.2.0.md)
+- [Measurements of release 0.3.0](measurements/measurements-0.3.0.md)
 - [One machine with three replicas (0.1.0)](measurements/one-machine-replicas.md)
 - [The cost of a hot primary, and CPU time with spans](measurements/primary-cost.md)
 - [The rate of stripe repair](measurements/repair-rate.md)
@@ -451,6 +454,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Fault tests on real processes: design and findings](bugs/tests/fault-test-findings.md)
 - [Tests of set-ID bits and moved directories failed after a stall](bugs/tests/mount-tests-depend-on-timeouts.md)
 - [The checker rejected a loss in a group that kept one of four members](bugs/tests/one-of-four-members-remains.md)
+- [Tests of the known issues, and smaller inefficiencies](bugs/tests/open-findings.md)
 - [Recovery tests assumed prompt servers and one leading manager](bugs/tests/recovery-tests-assume-timely-nodes.md)
 - [The sanitized suites exhausted the memory together](bugs/tests/sanitized-suites-exhaust-memory.md)
 - [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)

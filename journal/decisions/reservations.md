@@ -54,7 +54,7 @@ One run each.
 | C API | 1,000 MB | 521 MB | Complete; longest fsync 42 ms |
 | C API, an fsync per record | 700 MB | 676 MB | Complete; longest fsync 82 ms |
 
-With every protection in use, an unpaced survey ran at a median of 2.62 GB/s against 2.51 ([the runs](../../docs/performance.md#protections)).
+With every protection in use, an unpaced survey ran at a median of 2.62 GB/s against 2.51 ([the runs](../measurements/measurements-0.3.0.md#protections)).
 The difference is noise: the runs without protections alone span 2.32 to 2.72, apart from a cold first one.
 
 0.4.0 replaces the shared threshold and the headroom by [a ledger on each disk](space-ledger.md).

@@ -52,7 +52,7 @@ reached that limit, which says nothing, so the delayed runs use small records.
 Records of varying length that are written in parts have no exact prediction. After one revoke the
 client asks for the shortest recent length, and a longer record then costs a second round trip.
 
-[The manual](../../docs/performance.md#segyio-and-other-write-patterns) has later runs with full records on an idle machine. Their delay comes from a
+[Release 0.3.0](../measurements/measurements-0.3.0.md#segyio-and-other-write-patterns) has later runs with full records on an idle machine. Their delay comes from a
 TUN device with eight queues and 64 KB packets, which carries the survey at 0.7 to 1.1 GB/s.
 
 ## Details of the design

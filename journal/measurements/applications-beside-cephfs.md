@@ -1,6 +1,6 @@
 # Applications beside CephFS
 
-`docs/performance.md` has the table. All runs shared a 32-core machine with other work, at a load of 100 to 300.
+[measurements-0.3.0.md](measurements-0.3.0.md#against-cephfs) has the table. All runs shared a 32-core machine with other work, at a load of 100 to 300.
 
 The first run was against CephFS without LazyIO. Its worst ratios decided what to fix:
 

@@ -86,7 +86,7 @@ That guest uses BBR. Linux's default congestion control, CUBIC, takes 6% to 10% 
 
 Other patterns on the first guest, in runs of about 2 s, as ratios to the survey's 1.8 to 2.0 GB/s:
 
-| [Option](../../docs/benchmark.md#workload) | Ratio |
+| [Option](benchmark-method.md#workload) | Ratio |
 |---|---|
 | `--random-sizes` | 0.75, 0.74, 0.75 |
 | `--uneven 20` | 0.93, 0.93, 1.01 |

@@ -154,7 +154,7 @@ The readers verified every byte, without an error, and `holes` then passed in 12
 - The managers demoted a server 26 times, and marked one running server down. Status was Degraded long before the kills.
 - **Repair is the miss.** It began after the timeout of 60 s, and wrote 8.9 GB in the next 116 s, at 135 MB/s in the end. 36 of 51 sets still lacked fragments. A 26th of the link capacity that the
   survey left is 590 MB/s. The simulator reaches its aim on equal servers. The cause is not measured: the pacer may stay at its guaranteed share while latencies are noisy, and
-  [a slow holder delays a partial sum](../../docs/known-issues.md#scale). The a1a6cb4 run above repaired twice as many bytes in 41 s, on twice as many quiet servers.
+  [a slow holder delays a partial sum](../bugs/tests/open-findings.md#scale). The a1a6cb4 run above repaired twice as many bytes in 41 s, on twice as many quiet servers.
 - A second verification after the restart read 555 GB before it was stopped. It had begun too early, and reported only records of the last writer machine, which were not written yet.
 
 ## Power loss
