@@ -49,6 +49,8 @@ seamfs_add_rule_test(scrub.signatures scenario_test
                      RepairCostTest.ScrubTransfersNoIntactFragmentAndFindsOneWrongBit)
 seamfs_add_rule_test(S4.sum scenario_test RepairCostTest.SumWithWrongParityIsNotStored)
 seamfs_add_rule_test(S4.source scenario_test RepairCostTest.ParityIsNotRebuiltFromWrongData)
+seamfs_add_rule_test(S4.decoded_source scenario_test
+                     RepairCostTest.ParityIsNotDecodedFromWrongDataAfterAFailedChain)
 seamfs_add_rule_test(S4.file_digest scenario_test RepairCostTest.OldDiskGetsTheFragmentsThatItLacks)
 seamfs_add_rule_test(D2.truncate scenario_test
                      LostChunkTest.BackupDeletesOnlyTheChunksAboveAMissedTruncate)

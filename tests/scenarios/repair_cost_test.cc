@@ -122,6 +122,36 @@ TEST_F(RepairCostTest, ParityIsNotRebuiltFromWrongData) {
   verify_parity(address);
 }
 
+TEST_F(RepairCostTest, ParityIsNotDecodedFromWrongDataAfterAFailedChain) {
+  const auto [address, fragments] = write_wide_stripe();
+  falsify_fragment(address, fragments[3]);
+  // Each chain loses its first request, so no holder verifies its fragment.
+  const HoldId hold = cluster->get_fabric().hold_messages([this](const MessageView& message) {
+    const auto& requests = message.header.fragment_requests().requests();
+    if (std::ranges::none_of(requests, &wire::FragmentRequest::has_sum)) return false;
+    cluster->schedule(0s, [this, source = message.source, destination = message.destination] {
+      cluster->get_fabric().reset_connections(source, destination);
+    });
+    return true;
+  });
+  test_hooks::path_counts.clear();
+  for (const size_t index : {4, 5}) swap_disk(fragments[index].holder);
+  cluster->run_for(5s);
+  cluster->get_fabric().release_messages(hold);
+  EXPECT_GT(test_hooks::path_counts["repair.failed_sum"], 0);
+  ASSERT_OK(wait_for_repair());
+  const StoredStripes stripes = read_stored_stripes(*cluster);
+  size_t parity_count = 0;
+  for (const StoredFragment& fragment : stripes.at(address)) {
+    if (fragment.shape.index < fragment.shape.data_count) continue;
+    ++parity_count;
+    EXPECT_TRUE(std::ranges::equal(
+        concatenate_extents(fragment.data->extents).get_bytes(),
+        concatenate_extents(fragments[fragment.shape.index].data->extents).get_bytes()));
+  }
+  EXPECT_EQ(parity_count, 3);
+}
+
 TEST_F(RepairCostTest, ScrubKeepsTheParityOfWrongDataAndRepairsTheData) {
   const auto [address, fragments] = write_wide_stripe();
   falsify_fragment(address, fragments[3]);

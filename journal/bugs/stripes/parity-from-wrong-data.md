@@ -6,5 +6,8 @@
   The scrub had always trusted the data. Partial sums added a second way: a holder multiplied cached bytes, whose checksum the destination no longer saw.
 - **Fix.** A holder verifies its fragment against the manifest before it adds it to a sum, signs it, or vouches for it before a duplicate is deleted. It reports a mismatch as corruption.
   The rebuild of parity and the scrub then fail, and are repeated when the data has been repaired. The scrub had skipped such a stripe.
-- **Left.** If a chain fails for another reason, the destination decodes parity from sources that have only their own checksums.
-- **Tests.** `RepairCostTest.ParityIsNotRebuiltFromWrongData`, `ScrubKeepsTheParityOfWrongDataAndRepairsTheData`, `ScrubChecksTheParityOfAStripeAfterTheRepairOfItsData`.
+- **The fallback.** If a chain failed for another reason, the destination decoded parity from sources that had only their own checksums. It now decodes
+  every data fragment from them, compares these with the manifest and computes the parity from the result. After a mismatch it omits one source at a time.
+  That multiplies the coding work of this rare path by k + 1, and reads no further byte.
+- **Left.** A chain that includes wrong parity, as from a modified client, passes its error to the rebuilt parity. Reads verify what they decode, and the scrub replaces both.
+- **Tests.** `RepairCostTest.ParityIsNotRebuiltFromWrongData`, `ParityIsNotDecodedFromWrongDataAfterAFailedChain`, `ScrubKeepsTheParityOfWrongDataAndRepairsTheData`, `ScrubChecksTheParityOfAStripeAfterTheRepairOfItsData`.

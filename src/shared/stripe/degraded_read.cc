@@ -162,16 +162,35 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
     std::vector<ExtentList> inputs;
     inputs.reserve(selected.size());
     for (const Source* source : selected) inputs.push_back(source->extents);
+    if (!read_.data_checksums.empty()) {
+      if (read_.data_checksums.size() != indexes.size()) return DecodeResult::kMismatch;
+      auto data = decode_verified_data(inputs, indexes);
+      if (!data) return DecodeResult::kMismatch;
+      inputs = std::move(*data);
+      std::iota(indexes.begin(), indexes.end(), 0);
+    }
     return accept_if_valid(reconstruct_range(inputs, indexes, read_.fragment_index, read_.range))
                ? DecodeResult::kFinished
                : DecodeResult::kMismatch;
   }
 
-  bool accept_if_valid(Buffer bytes) {
-    for (const auto& [range, checksum] : read_.checksums) {
-      const auto part = bytes.get_bytes().subspan(range.begin - read_.range.begin, range.size());
-      if (compute_crc32c(part) != checksum && SEAMFS_RULE("S3.decoded")) return false;
+  // Returns all data fragments, unless one of them does not match `data_checksums`.
+  [[nodiscard]] std::optional<std::vector<ExtentList>> decode_verified_data(
+      std::span<const ExtentList> inputs, std::span<const uint32_t> indexes) const {
+    std::vector<ExtentList> data;
+    for (const RangeChecksums& checksums : read_.data_checksums) {
+      const uint64_t byte_count = checksums.empty() ? 0 : checksums.back().first.end;
+      const Buffer bytes = reconstruct_range(inputs, indexes, data.size(), read_.range);
+      if (!verify_checksums(bytes, 0, checksums) && SEAMFS_RULE("S4.decoded_source"))
+        return std::nullopt;
+      data.push_back({{0, bytes.slice(0, byte_count)}});
     }
+    return data;
+  }
+
+  bool accept_if_valid(Buffer bytes) {
+    if (!verify_checksums(bytes, read_.range.begin, read_.checksums) && SEAMFS_RULE("S3.decoded"))
+      return false;
     finish_read(std::move(bytes));
     return true;
   }
@@ -193,6 +212,14 @@ class Reconstruction : public std::enable_shared_from_this<Reconstruction> {
 };
 
 }  // namespace
+
+bool verify_checksums(const Buffer& bytes, uint64_t position, const RangeChecksums& checksums) {
+  return std::ranges::all_of(checksums, [&](const std::pair<ByteRange, uint32_t>& entry) {
+    const auto& [range, checksum] = entry;
+    return compute_crc32c(bytes.get_bytes().subspan(range.begin - position, range.size())) ==
+           checksum;
+  });
+}
 
 void start_degraded_read(Runtime& runtime, FragmentClient& client, const wire::StripeSet& set,
                          const DegradedRead& read, Callback<Buffer> callback) {

@@ -6,12 +6,20 @@
 
 namespace seamfs::stripe {
 
+using RangeChecksums = std::vector<std::pair<ByteRange, uint32_t>>;
+
+// `bytes` start at `position` of their fragment, and cover each range of `checksums`.
+bool verify_checksums(const Buffer& bytes, uint64_t position, const RangeChecksums& checksums);
+
 // A range of one fragment, to be read from whichever members can supply it.
 struct DegradedRead {
   StripeAddress address;
   uint32_t fragment_index = 0;
   ByteRange range;
-  std::vector<std::pair<ByteRange, uint32_t>> checksums;  // Of parts of `range`. Parity has none.
+  RangeChecksums checksums;  // Of parts of `range`. Parity has none.
+  // For a whole parity fragment: the ascending checksums of each data fragment, which verify the
+  // sources from which it is decoded.
+  std::vector<RangeChecksums> data_checksums;
   // Has failed or is late, so its bytes are requested only if the others do not suffice.
   std::optional<TargetId> avoided_target;
   Duration late_time{};                  // After this, a member that has not answered is bypassed.

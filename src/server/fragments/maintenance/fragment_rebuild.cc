@@ -25,12 +25,14 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
         manifest_extent_(fetched.extent),
         callback_(std::move(callback)) {
     const bool is_parity = rebuild_.shape.index >= rebuild_.shape.data_count;
+    if (is_parity) data_checksums_.resize(fetched.manifest.extent_counts_size());
     for (const Extent& extent :
          stripe::list_references(fetched.manifest, rebuild_.address.set, rebuild_.address.stripe)) {
       if (!is_parity && extent.reference.fragment_index != rebuild_.shape.index) continue;
       const ByteRange range = extent.reference.get_stored_range();
       fragment_bytes_ = std::max(fragment_bytes_, range.end);
-      if (!is_parity) checksums_.emplace_back(range, extent.checksum);
+      (is_parity ? data_checksums_.at(extent.reference.fragment_index) : checksums_)
+          .emplace_back(range, extent.checksum);
     }
   }
 
@@ -66,16 +68,12 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
   void handle_sum(const Result<ExtentList>& sum) {
     if (sum) {
       const Buffer bytes = concatenate_extents(*sum);
-      const auto is_intact = [&bytes](const std::pair<ByteRange, uint32_t>& entry) {
-        const auto& [range, checksum] = entry;
-        return compute_crc32c(bytes.get_bytes().subspan(range.begin, range.size())) == checksum;
-      };
-      if (std::ranges::all_of(checksums_, is_intact) || !SEAMFS_RULE("S4.sum")) {
+      if (stripe::verify_checksums(bytes, 0, checksums_) || !SEAMFS_RULE("S4.sum")) {
         return handle_bytes({.range = {0, fragment_bytes_}, .checksums = checksums_}, bytes);
       }
     }
     SEAMFS_COVER("repair.failed_sum");
-    // Decoding here would use the corrupt source for parity. Its holder has reported it for repair.
+    // The holder has reported the corrupt source, whose repair precedes that of parity.
     if (!sum && sum.error().code == EBADMSG && checksums_.empty()) {
       return callback_(std::unexpected(sum.error()));
     }
@@ -88,6 +86,7 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
                               .fragment_index = rebuild_.shape.index,
                               .range = {0, fragment_bytes_},
                               .checksums = checksums_,
+                              .data_checksums = data_checksums_,
                               .late_time = kLateTime};
     if (is_single_extent) {
       read.checksums = {checksums_[extents_.size()]};
@@ -133,7 +132,8 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
   const Extent manifest_extent_;
   Callback<ExtentList> callback_;
   uint64_t fragment_bytes_ = 0;
-  std::vector<std::pair<ByteRange, uint32_t>> checksums_;  // Empty for parity.
+  stripe::RangeChecksums checksums_;                    // Empty for parity.
+  std::vector<stripe::RangeChecksums> data_checksums_;  // Only for parity.
   ExtentList extents_;
 };
 
