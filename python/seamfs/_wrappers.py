@@ -7,6 +7,7 @@ import contextlib
 import functools
 import gc
 import io
+import os
 import sys
 import threading
 import traceback
@@ -69,6 +70,17 @@ def _call_if_open(function: Callable[[], object]) -> None:
         function()
 
 
+def _find_locked_buffer(wrappers: Sequence[io.IOBase]) -> io.IOBase | None:
+    """Returns the innermost buffer whose lock this thread holds. It reads File.closed."""
+    for wrapper in wrappers:
+        if isinstance(wrapper, io.BufferedIOBase):
+            try:
+                _call_if_open(functools.partial(wrapper.write, b""))
+            except RuntimeError:
+                return wrapper
+    return None
+
+
 @dataclass
 class FileUsage:
     is_wrapped: bool = False  # Each wrapper calls writable() when it is created.
@@ -102,6 +114,44 @@ class _ThreadState(threading.local):
     is_saving = False
     late_call_count = 0
     may_be_in_buffer_close = False
+
+    @contextlib.contextmanager
+    def enter_save(self) -> Iterator[None]:
+        was_saving = self.is_saving
+        try:
+            self.is_saving = True
+            yield
+        finally:
+            self.is_saving = was_saving
+
+
+class FlushBarrier:
+    """The source of File.closed while the wrappers of an open file are flushed at exit.
+
+    A TextIOWrapper has no lock, so a later write could overtake the text that its flush has taken.
+    Other threads' new calls therefore wait until the flush ends.
+    """
+
+    def __init__(self, state: OpenState, wrappers: Sequence[io.IOBase]) -> None:
+        self._state = state
+        self._wrappers = wrappers
+        self._thread = _ThreadState()
+        self._process_id = os.getpid()
+        self._lock = threading.RLock()  # Never requested under the lock of a buffer.
+
+    @property
+    def is_closed(self) -> bool:
+        if not self._thread.is_saving and os.getpid() == self._process_id:
+            with self._thread.enter_save():
+                if _find_locked_buffer(self._wrappers) is None:
+                    with self._lock:
+                        pass
+        return self._state.is_closed
+
+    @contextlib.contextmanager
+    def block_calls(self) -> Iterator[None]:
+        with self._lock, self._thread.enter_save():
+            yield
 
 
 class FileCloser:
@@ -160,24 +210,18 @@ class FileCloser:
 
     def find_locked_buffer(self) -> io.IOBase | None:
         """Returns the innermost buffer whose lock this thread holds."""
-        with self._enter_save():
-            for wrapper in self._get_wrappers():
-                if isinstance(wrapper, io.BufferedIOBase):
-                    try:
-                        _call_if_open(functools.partial(wrapper.write, b""))
-                    except RuntimeError:
-                        return wrapper
-        return None
+        with self._thread.enter_save():
+            return _find_locked_buffer(self._get_wrappers())
 
     def save(self) -> None:
         """Saves the bytes of the wrappers, unless this thread is saving them or holds a lock."""
         if not self._thread.is_saving and self.find_locked_buffer() is None:
-            with self._lock, self._enter_save():
+            with self._lock, self._thread.enter_save():
                 run_all(self._list_save_steps())
 
     def close(self, *, is_forced: bool = False) -> None:
         """Saves all bytes. Closes the file if no thread can still add some, or if `is_forced`."""
-        with self._lock, self._enter_save():
+        with self._lock, self._thread.enter_save():
             if self.is_finished:
                 return
             if not self._is_write_interrupted():
@@ -245,12 +289,3 @@ class FileCloser:
 
     def _has_text_wrapper(self) -> bool:
         return any(isinstance(wrapper, io.TextIOWrapper) for wrapper in self._get_wrappers())
-
-    @contextlib.contextmanager
-    def _enter_save(self) -> Iterator[None]:
-        was_saving = self._thread.is_saving
-        try:
-            self._thread.is_saving = True
-            yield
-        finally:
-            self._thread.is_saving = was_saving

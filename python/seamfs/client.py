@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import ctypes
+import functools
 import os
 import threading
 import time
@@ -119,10 +120,11 @@ class Client:
             return
         with self._files_lock:
             files = [file for file in self._files if file._usage.closer is None]
-        wrappers = find_wrappers([file for file in files if file._usage.is_wrapped])
+        wrapped_files = [file for file in files if file._usage.is_wrapped]
+        stacks = zip(wrapped_files, find_wrappers(wrapped_files), strict=True)
         run_all(
             [
-                *(wrapper.flush for stack in wrappers for wrapper in reversed(stack)),
+                *(functools.partial(file._flush_wrappers, stack) for file, stack in stacks),
                 *(file.fsync for file in files if file._is_writable()),
                 *(closer.save for closer in self._closers),
             ]

@@ -18,7 +18,15 @@ import numpy.typing as npt
 
 from ._handle import Handle
 from ._library import BATCH_REQUEST, check_result, load_library
-from ._wrappers import FileCloser, FileUsage, LockedCallback, OpenState, is_pass_through
+from ._wrappers import (
+    FileCloser,
+    FileUsage,
+    FlushBarrier,
+    LockedCallback,
+    OpenState,
+    is_pass_through,
+    run_all,
+)
 from .protection import Protection
 from .status import FileStatus, read_status
 
@@ -121,7 +129,9 @@ class File(io.RawIOBase):
 
     def __init__(self, handle: Handle, client_handle: Handle, flags: int) -> None:
         self._usage = FileUsage()
-        self._state: OpenState | FileCloser | SimpleNamespace = OpenState(self._usage)
+        self._state: OpenState | FlushBarrier | FileCloser | SimpleNamespace = OpenState(
+            self._usage
+        )
         self._library = load_library()
         self._handle = handle
         self._client_handle = client_handle
@@ -451,6 +461,23 @@ class File(io.RawIOBase):
             finally:
                 self._state = _CLOSED_STATE
                 super().close()
+
+    def _flush_wrappers(self, wrappers: list[io.IOBase]) -> None:
+        """Flushes `wrappers`, which are ordered innermost first, beside other threads' writes."""
+        flushes = [wrapper.flush for wrapper in reversed(wrappers)]
+        state = self._state
+        if not isinstance(state, OpenState):
+            return run_all(flushes)
+        barrier = FlushBarrier(state, wrappers)
+        with barrier.block_calls():
+            try:
+                # A concurrent close replaces the state. No call lies between a test and its store.
+                if self._state is state:
+                    self._state = barrier
+                run_all(flushes)
+            finally:
+                if self._state is barrier:
+                    self._state = state
 
     def _begin_close(self, on_late_close: Callable[[], None]) -> FileCloser:
         """From now on, a wrapper accepts only the bytes that the result will save."""

@@ -564,6 +564,32 @@ def test_flush_beside_a_write_of_a_text_wrapper_loses_nothing(client, unique_nam
     assert client.open(unique_name).read() == b"first" + b"x" * 10000
 
 
+@pytest.mark.parametrize("is_buffered", [False, True])
+def test_flush_at_exit_keeps_the_order_of_a_thread(client, unique_name, is_buffered):
+    """The exit handler has taken the pending text when the thread starts its next write."""
+    is_flushing, has_written = threading.Event(), threading.Event()
+
+    file = client.open(unique_name, "w")
+    buffer = io.BufferedWriter(file) if is_buffered else file
+    write = buffer.write
+
+    def delay_first_write(data):
+        if not is_flushing.is_set():
+            is_flushing.set()
+            has_written.wait(0.5)  # Expires if the other write waits, as it must.
+        return write(data)
+
+    buffer.write = delay_first_write
+    with io.TextIOWrapper(buffer) as stream, ThreadPoolExecutor(1) as pool:
+        stream.write("first")
+        flush = pool.submit(client._save_files)
+        is_flushing.wait()
+        stream.write("x" * 10000)
+        has_written.set()
+        flush.result()
+    assert client.open(unique_name).read() == b"first" + b"x" * 10000
+
+
 def test_open_beside_client_close_returns_no_freed_file(client, unique_name, monkeypatch):
     open_file, close_handle = client._library.seamfs_open, client._handle.close
     is_opening, is_disconnecting = threading.Event(), threading.Event()
