@@ -33,3 +33,9 @@ the seal's revision with that of the pages. That costs an open two more round tr
 
 The first `bench/depth_slices.py` hung: it used the admin certificate, which storage servers refuse, and the client retried
 forever. Such calls now fail with `EACCES`.
+
+## A restore of a sealed file's earlier name
+
+A file can lose one of its names and then be sealed. `link` is refused from then on, but the trash still restores that name. This stays so:
+the trash promises to return what was deleted, the bytes and the seal are unchanged, and a refusal would fail the restore of the whole directory.
+`HardLinkTest.SealDoesNotPreventTheRestoreOfAnEarlierName` checks it.

@@ -130,6 +130,17 @@ TEST_F(HardLinkTest, TrashRestoresEveryNameAndCountsTheBytesOnce) {
   ASSERT_OK(verify_file("first"));
 }
 
+TEST_F(HardLinkTest, SealDoesNotPreventTheRestoreOfAnEarlierName) {
+  const InodeId inode = save_inode("first");
+  ASSERT_OK(link_file(inode, "second"));
+  ASSERT_OK(remove_entry("first"));
+  ASSERT_OK(seal_file(inode));
+  ASSERT_OK(restore_entry(list_trash().at(0)));
+  EXPECT_TRUE(look_up(kRootInode, "first").value().is_sealed());
+  EXPECT_EQ(get_error_code(remove_entry("first")), EPERM);
+  ASSERT_OK(verify_file("first"));
+}
+
 TEST_F(HardLinkTest, NameOfAPurgedFileCannotBeRestored) {
   ScriptedFile open_file(cluster, 0, "first");
   ASSERT_OK(save_range(open_file, kRange));
