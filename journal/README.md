@@ -132,6 +132,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Making 100,000 seeds pass in each mode](measurements/seed-sweeps.md)
 - [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
 - [The survey's speed against the baseline](measurements/survey-speed.md)
+- [The uneven fleet and 2,000 writers on an idle machine](measurements/uneven-fleet-and-storms.md)
 - [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
 - [Where the time of the 2 TB survey goes](measurements/where-the-time-goes.md)
 - [The tail of `write`](measurements/write-latency.md)

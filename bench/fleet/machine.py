@@ -116,9 +116,10 @@ class Machine:
             (self.options.directory / "pid").write_text(str(process.pid))
 
     def kill_node(self) -> None:
-        """Kills the node, if it runs. A manager's etcd member ends with it."""
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            os.kill(int((self.options.directory / "pid").read_text()), signal.SIGKILL)
+        """Kills the node and a manager's etcd member, if they run."""
+        for pid_file in (self.options.directory / "pid", self.options.directory / "etcd" / "pid"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                os.kill(int(pid_file.read_text()), signal.SIGKILL)
 
     def kill_group_members(self) -> None:
         """Kills the primary and one backup of the survey's first group at --kill-time."""

@@ -161,3 +161,11 @@ The readers verified every byte, without an error, and `holes` then passed in 12
 
 3 managers, 8 servers and 2 client machines of 2 vCPUs, with 84aeef68. Twenty writers synced every 32 records, and twenty each record. All machines lost power at once in mid-survey, three times,
 which dropped every write that had not been synced. After each restart, `--verify --saved-log` found every saved byte: 3.1, 0.9 and 0.5 GB. The first files were still whole after the third loss.
+
+## The brief and the peak at full size
+
+Questions that need the full size, because 2 TB need 120 of these servers and 17 GB/s need their links:
+
+1. Does the paced survey keep 6 GB/s, an fsync of 2 s and a read delay of 3 s until the servers are 85% full, with two servers of one group killed? Does repair end in time?
+2. Does the file verify after a kill of every process?
+3. Do 1,000 writers with 100 readers save 17 GB/s for a minute, and do 2,000 writers keep 0.9 of that?
