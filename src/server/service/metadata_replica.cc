@@ -301,7 +301,7 @@ wire::DiskReply MetadataReplica::measure_files(
 }
 
 void MetadataReplica::query_and_reply(uint64_t id, const std::function<wire::DiskReply()>& query) {
-  store_.load_index([query] { query(); }, [this, id, query] { send_reply(id, query()); });
+  store_.run_query(query, [this, id](wire::DiskReply reply) { send_reply(id, std::move(reply)); });
 }
 
 void MetadataReplica::send_reply(uint64_t id, Result<wire::DiskReply> reply) {

@@ -3,9 +3,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <tuple>
+#include <type_traits>
 #include <vector>
 
 #include "server/store/metadata_files.h"
@@ -241,19 +244,44 @@ class Store {
   [[nodiscard]] virtual std::string get_group_metadata(GroupId group) = 0;
 
   // The queries below block if they need index rows from disk, which a running server must avoid.
-  // can_query() runs `queries`, which may call them and must change nothing. If it returns true,
-  // their results were valid, and repeating them now does not block. If it returns false, their
-  // results were meaningless, and the caller passes them to load_index().
-  [[nodiscard]] virtual bool can_query(absl::FunctionRef<void()> queries) = 0;
-  // Runs `on_loaded` at a moment at which can_query() is true for `queries`.
-  virtual void load_index(Task queries, Task on_loaded) = 0;
-  // Returns can_query(), and calls load_index() if that is false.
-  template <typename Queries, typename Continuation>
-  [[nodiscard]] bool query_or_load(Queries queries, Continuation on_loaded) {
-    if (can_query(queries)) return true;
-    load_index(std::move(queries), std::move(on_loaded));
-    return false;
+  // It wraps them in a function that changes nothing, and passes that to one of the next five
+  // methods. A run that misses a row sees wrong results, so a value must leave the function only as
+  // its return value.
+  //
+  // Returns the value of `query`, or nothing if a row is not in memory.
+  template <typename Query>
+  [[nodiscard]] std::optional<std::invoke_result_t<Query&>> try_query(Query&& query) {
+    std::optional<std::invoke_result_t<Query&>> value;
+    if (!can_query([&] { value = query(); })) value.reset();
+    return value;
   }
+  // Loads the rows of `query`, and passes its current value to `handle_value` from a later task.
+  template <typename Query, typename Handler>
+  void run_query(Query query, Handler handle_value) {
+    const auto value = std::make_shared<std::invoke_result_t<Query&>>();
+    load_index([value, query = std::move(query)] { *value = query(); },
+               [value, handle_value = std::move(handle_value)]() mutable {
+                 handle_value(std::move(*value));
+               });
+  }
+  // As try_query(), or can_query() if `query` returns void. After a miss it calls load_index().
+  template <typename Query, typename Continuation>
+  [[nodiscard]] auto query_or_load(Query query, Continuation on_loaded) {
+    auto result = [&] {
+      if constexpr (std::is_void_v<std::invoke_result_t<Query&>>) {
+        return can_query(query);
+      } else {
+        return try_query(query);
+      }
+    }();
+    if (!result) load_index(std::move(query), std::move(on_loaded));
+    return result;
+  }
+  // True if the rows of `queries` are in memory, so that repeating them now does not block. Only
+  // such a repetition is charged to the rate for fragmented chunks.
+  [[nodiscard]] virtual bool can_query(absl::FunctionRef<void()> queries) = 0;
+  // Runs `on_loaded` directly after a run of `queries` for which can_query() was true.
+  virtual void load_index(Task queries, Task on_loaded) = 0;
   // A query for what read() and list_written_ranges() need. With it, can_query() also limits the
   // share of the server's time that fragmented chunks get.
   virtual void prefetch_chunk(ChunkId chunk, ByteRange range) = 0;

@@ -17,12 +17,10 @@ constexpr size_t kMaxRetainedRangeCount = 4096;  // For each file.
 void CropReporter::record_write(const Mutation& mutation) {
   for (const Extent& extent : mutation.extents) {
     const ChunkId chunk{mutation.group, mutation.inode, get_chunk_index(extent.offset)};
-    ChunkData old;
-    if (!context_.store.can_query(
-            [&] { old = context_.store.list_references(chunk, extent.get_range()); })) {
-      return;
-    }
-    for (const Extent& overwritten : old.extents) {
+    const auto old = context_.store.try_query(
+        [&] { return context_.store.list_references(chunk, extent.get_range()); });
+    if (!old) return;
+    for (const Extent& overwritten : old->extents) {
       const StripeReference& reference = overwritten.reference;
       sets_[reference.set].unreported[chunk.inode].insert({reference.stripe, reference.stripe + 1});
     }

@@ -168,8 +168,7 @@ void MaintenanceService::report_foreign_sets() {
     const auto has_fragments = [&store = context_.store, id] {
       return !store.list_files(kFirstFragmentGroup + id, 0, 1).empty();
     };
-    if (context_.store.query_or_load([has_fragments] { has_fragments(); }, [] {}) &&
-        has_fragments()) {
+    if (context_.store.query_or_load(has_fragments, [] {}).value_or(false)) {
       request.mutable_stripe_report()->add_foreign_sets(id);
     }
   }

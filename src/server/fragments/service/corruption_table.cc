@@ -61,10 +61,10 @@ void CorruptionTable::erase_deleted_fragments() {
   for (size_t count = 0; count < kMaxCheckedCount && next != chunks_.end(); ++count) {
     const ChunkId chunk = *next++;
     const auto query_version = [&store = context_.store, chunk] {
-      std::ignore = store.get_chunk_version(chunk);
+      return store.get_chunk_version(chunk);
     };
-    if (context_.map.is_deleted(chunk.inode) || (context_.store.query_or_load(query_version, [] {
-        }) && context_.store.get_chunk_version(chunk) == Version{})) {
+    if (context_.map.is_deleted(chunk.inode) ||
+        context_.store.query_or_load(query_version, [] {}) == Version{}) {
       erase(chunk);
     }
   }

@@ -50,10 +50,8 @@ Status FragmentEditor::start_request(const wire::FragmentRequest& request,
 
 void FragmentEditor::load_shape(ChunkId chunk, std::move_only_function<void(StoredShape)> task) {
   Store& store = context_.store;
-  store.load_index([&store, chunk] { std::ignore = store.get_chunk_version(chunk); },
-                   [&store, chunk, task = std::move(task)]() mutable {
-                     task(get_fragment_shape(store.get_chunk_version(chunk)));
-                   });
+  store.run_query([&store, chunk] { return get_fragment_shape(store.get_chunk_version(chunk)); },
+                  std::move(task));
 }
 
 Status FragmentEditor::start_rebuild(const stripe::StripeAddress& address,

@@ -42,8 +42,10 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
       return self->context_.store.list_files(self->group_, self->next_key_.first,
                                              kMaxFileDigestCount);
     };
-    if (!context_.store.query_or_load(query_files, [self] { self->list_file_digests(); })) return;
-    const std::vector<FileState> files = query_files();
+    const auto queried =
+        context_.store.query_or_load(query_files, [self] { self->list_file_digests(); });
+    if (!queried) return;
+    const std::vector<FileState>& files = *queried;
     for (const FileState& file : files) {
       if (context_.map.is_deleted(file.inode)) continue;
       wire::FragmentList::FileDigest& entry = *list_.add_file_digests();
@@ -58,11 +60,10 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
 
   void run_step() {
     const auto self = shared_from_this();
-    Rows rows;
-    if (!context_.store.can_query([&] { rows = query_rows(); })) {
-      return context_.store.load_index([self] { std::ignore = self->query_rows(); },
-                                       [self] { self->run_step(); });
-    }
+    const auto queried = context_.store.query_or_load([self] { return self->query_rows(); },
+                                                      [self] { self->run_step(); });
+    if (!queried) return;
+    const Rows& rows = *queried;
     next_key_ = std::min(rows.next_key, end_key_);
     // A step that finds only deleted files counts too.
     remaining_count_ -=

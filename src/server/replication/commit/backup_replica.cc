@@ -290,27 +290,25 @@ void BackupReplica::compare_totals(const wire::FileTotalsPage& expected) {
 
 // Entries pass this request, so that a cold index delays no commit.
 void BackupReplica::send_digests(uint64_t request_id, ListingKey begin) {
-  const auto page = std::make_shared<wire::DigestPage>();
-  context_.store.load_index(
-      [&context = context_, group = route_.group, begin, page] {
-        *page = read_digest_page(context.store, context.map, group, begin);
+  context_.store.run_query(
+      [&context = context_, group = route_.group, begin] {
+        return read_digest_page(context.store, context.map, group, begin);
       },
-      scope_.bind([this, request_id, page] {
-        page->set_request_id(request_id);
-        page->set_map_revision(context_.map.revision);
-        encode_version(log_.get_version(), page->mutable_version());
-        *context_.channels.add_message(route_).mutable_digests() = std::move(*page);
+      scope_.bind([this, request_id](wire::DigestPage page) {
+        page.set_request_id(request_id);
+        page.set_map_revision(context_.map.revision);
+        encode_version(log_.get_version(), page.mutable_version());
+        *context_.channels.add_message(route_).mutable_digests() = std::move(page);
       }));
 }
 
 Status BackupReplica::answer_probe(InodeId inode) {
-  const auto reply = std::make_shared<wire::ListingDifference>();
-  context_.store.load_index([&store = context_.store, group = route_.group, inode,
-                             reply] { *reply = make_probe_reply(store, group, inode); },
-                            scope_.bind([this, reply] {
-                              *context_.channels.add_message(route_).mutable_difference() =
-                                  std::move(*reply);
-                            }));
+  context_.store.run_query([&store = context_.store, group = route_.group,
+                            inode] { return make_probe_reply(store, group, inode); },
+                           scope_.bind([this](wire::ListingDifference reply) {
+                             *context_.channels.add_message(route_).mutable_difference() =
+                                 std::move(reply);
+                           }));
   return {};
 }
 

@@ -159,10 +159,9 @@ void ChunkRepairer::retry_fetches() {
 }
 
 void ChunkRepairer::retry_fetch(ChunkId chunk) {
-  Version version;
-  if (!store_.can_query([&] { version = store_.get_chunk_version(chunk); })) {
-    version = kIncompleteVersion;  // The chunk is assumed to exist.
-  }
+  // After an index miss, the chunk is assumed to exist.
+  const Version version = store_.try_query([&] { return store_.get_chunk_version(chunk); })
+                              .value_or(kIncompleteVersion);
   Repair& repair = running_.at(chunk);
   if (version == Version{}) {
     finish_repair(chunk, {});

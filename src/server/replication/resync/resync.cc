@@ -238,52 +238,46 @@ size_t Resync::get_pending_chunk_count() const {
          sent_copies_.size();
 }
 
-void Resync::run_when_loaded(Task queries, Task task) {
-  context_.store.load_index(std::move(queries),
-                            [weak = weak_from_this(), task = std::move(task)]() mutable {
-                              if (const auto resync = weak.lock()) task();
-                            });
-}
-
 void Resync::send_page() {
-  const auto page = std::make_shared<ListingPage>();
-  run_when_loaded([&context = context_, group = route_.group, cursor = cursor_,
-                   page] { *page = read_listing_page(context.store, context.map, group, cursor); },
-                  [this, page] {
-                    if (recopied_inodes_.contains(page->end.inode)) page->last_file_digest = 0;
-                    encode_page(*page, context_.channels.add_message(route_).mutable_page());
-                    for (const auto& [key, value] : page->items) {
-                      if (key.position > 0 && recopied_inodes_.contains(key.inode)) {
-                        add_pending_chunk({route_.group, key.inode, key.position - 1});
-                        plan_bucket_lookups(key.inode, key.position - 1);
-                      }
-                    }
-                  });
+  const auto read_page = [&context = context_, group = route_.group, cursor = cursor_] {
+    return read_listing_page(context.store, context.map, group, cursor);
+  };
+  const auto send = [this](ListingPage page) {
+    if (recopied_inodes_.contains(page.end.inode)) page.last_file_digest = 0;
+    encode_page(page, context_.channels.add_message(route_).mutable_page());
+    for (const auto& [key, value] : page.items) {
+      if (key.position > 0 && recopied_inodes_.contains(key.inode)) {
+        add_pending_chunk({route_.group, key.inode, key.position - 1});
+        plan_bucket_lookups(key.inode, key.position - 1);
+      }
+    }
+  };
+  context_.store.run_query(read_page, scope_.bind(send));
 }
 
 // The copies are equal only at a point of the stream at which no chunk is pending.
 void Resync::send_totals() {
-  const auto page = std::make_shared<wire::FileTotalsPage>();
-  run_when_loaded([&store = context_.store, group = route_.group, first_inode = cursor_.inode,
-                   page] { *page = read_file_totals(store, group, first_inode); },
-                  [this, page] {
-                    queue_lookups();
-                    is_comparing_ = get_pending_chunk_count() == 0;
-                    if (!is_comparing_) return context_.resync_scheduler.schedule_steps();
-                    sent_totals_ = std::move(*page);
-                    for (auto& file : *sent_totals_.mutable_files()) {
-                      if (lookups_.contains(file.inode())) file.clear_stored_bytes();
-                    }
-                    *context_.channels.add_message(route_).mutable_totals() = sent_totals_;
-                  });
+  const auto read_totals = [&store = context_.store, group = route_.group,
+                            first_inode = cursor_.inode] {
+    return read_file_totals(store, group, first_inode);
+  };
+  const auto send = [this](wire::FileTotalsPage page) {
+    queue_lookups();
+    is_comparing_ = get_pending_chunk_count() == 0;
+    if (!is_comparing_) return context_.resync_scheduler.schedule_steps();
+    sent_totals_ = std::move(page);
+    for (auto& file : *sent_totals_.mutable_files()) {
+      if (lookups_.contains(file.inode())) file.clear_stored_bytes();
+    }
+    *context_.channels.add_message(route_).mutable_totals() = sent_totals_;
+  };
+  context_.store.run_query(read_totals, scope_.bind(send));
 }
 
 void Resync::load_reference_page() {
-  run_when_loaded(
-      [this, weak = weak_from_this()] {
-        if (!weak.expired()) query_chunk(context_.store, *pending_chunks_.begin());
-      },
-      [this] { send_reference_page(); });
+  context_.store.load_index(
+      scope_.bind([this] { query_chunk(context_.store, *pending_chunks_.begin()); }),
+      scope_.bind([this] { send_reference_page(); }));
 }
 
 // References come from the index, so no write can come between reading and sending them. A chunk
@@ -297,13 +291,14 @@ void Resync::send_reference_page() {
                          reference_count < kPageReferenceCount;
        ++count) {
     const ChunkId chunk = *next++;
-    IndexedChunk indexed;
-    if (!context_.store.can_query([&] { indexed = query_chunk(context_.store, chunk); })) continue;
-    const std::optional<ChunkData>& data = indexed.data;
+    const auto indexed =
+        context_.store.try_query([&] { return query_chunk(context_.store, chunk); });
+    if (!indexed) continue;
+    const std::optional<ChunkData>& data = indexed->data;
     pending_chunks_.erase(chunk);
     if (!data || context_.map.is_deleted(chunk.inode) ||
         (is_backup_full_ && !is_urgent_ && !data->extents.empty())) {
-      unread_chunks_[chunk] = indexed.inline_bytes;
+      unread_chunks_[chunk] = indexed->inline_bytes;
       continue;
     }
     if (!data->extents.empty()) SEAMFS_COVER("replication.resync_reference_copy");
@@ -335,19 +330,18 @@ void Resync::read_inline_chunks() {
 
 void Resync::read_chunk(ChunkId chunk, StepPointer step) {
   Store& store = context_.store;
-  const auto handle_data = [this, weak = weak_from_this(), &store, chunk](Result<ChunkData> data) {
-    if (weak.expired()) return;
-    run_when_loaded(
+  const auto handle_data = [this, &store, chunk](Result<ChunkData> data) {
+    store.load_index(
         [&store, chunk] { std::ignore = store.get_file_state(chunk.group, chunk.inode); },
-        [this, chunk, data = std::move(data)] { finish_read(chunk, data); });
+        scope_.bind([this, chunk, data = std::move(data)] { finish_read(chunk, data); }));
   };
   reads_[chunk] = {std::move(step)};
-  run_when_loaded([&store, chunk] { store.prefetch_chunk(chunk, kWholeFile); },
-                  [this, &store, chunk, handle_data] {
-                    ChunkRead& read = reads_.at(chunk);
-                    read = {read.step};  // The read sees the mutations so far.
-                    store.read(chunk, kWholeFile, handle_data);
-                  });
+  store.load_index([&store, chunk] { store.prefetch_chunk(chunk, kWholeFile); },
+                   scope_.bind([this, &store, chunk, handle_data] {
+                     ChunkRead& read = reads_.at(chunk);
+                     read = {read.step};  // The read sees the mutations so far.
+                     store.read(chunk, kWholeFile, scope_.bind(handle_data));
+                   }));
 }
 
 void Resync::finish_read(ChunkId chunk, const Result<ChunkData>& data) {
@@ -391,13 +385,12 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
 // A repair that fails is repeated for as long as the resync lasts.
 void Resync::repair_chunk(ChunkId chunk) {
   chunks_in_repair_.insert(chunk);
-  context_.repairer.repair_chunk(chunk, [weak = weak_from_this(), chunk](const Status& status) {
-    const auto resync = weak.lock();
-    if (!resync) return;
-    if (!status) resync->unrepaired_chunks_.insert(chunk);
-    resync->chunks_in_repair_.erase(chunk);
-    resync->add_pending_chunk(chunk);
-  });
+  const auto finish_repair = [this, chunk](const Status& status) {
+    if (!status) unrepaired_chunks_.insert(chunk);
+    chunks_in_repair_.erase(chunk);
+    add_pending_chunk(chunk);
+  };
+  context_.repairer.repair_chunk(chunk, scope_.bind(finish_repair));
   context_.resync_scheduler.schedule_steps();
 }
 
@@ -411,7 +404,7 @@ void Resync::finish_step() {
   context_.resync_scheduler.schedule_steps();
   if (cursor_ == kListingEnd && get_pending_chunk_count() == 0) {
     Task on_finished = std::move(on_finished_);
-    on_finished();
+    on_finished();  // May destroy this object.
   }
 }
 

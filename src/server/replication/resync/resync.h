@@ -9,6 +9,7 @@
 
 #include "server/replication/commit/group_log.h"
 #include "server/replication/resync/listing.h"
+#include "shared/common/callback_scope.h"
 
 namespace seamfs::replication {
 
@@ -17,9 +18,8 @@ namespace seamfs::replication {
 // ordered stream, so a chunk that was equal once stays equal. It begins with the regions that have
 // changed since the backup's last commit, so that the full listing can skip the files. At the end
 // it compares each file's totals, and copies a file whole if they differ. If they still do, it
-// looks up every chunk of the file, after which the byte count is not needed as evidence (D3). Must
-// be owned by a shared_ptr.
-class Resync : public std::enable_shared_from_this<Resync> {
+// looks up every chunk of the file, after which the byte count is not needed as evidence (D3).
+class Resync {
  public:
   // `on_finished` runs when the backup will equal the local copy after what has been sent.
   Resync(ReplicationContext& context, const GroupLog& log, const CopyState& backup, Route route,
@@ -64,8 +64,6 @@ class Resync : public std::enable_shared_from_this<Resync> {
   };
   enum class Phase { kChanges, kListing, kTotals };
 
-  // Runs `task` once `queries` need no disk, unless this resync has ended by then.
-  void run_when_loaded(Task queries, Task task);
   [[nodiscard]] bool must_skip_writes() const;
   void forward_chunk_entry(const LogEntry& entry);
   [[nodiscard]] bool can_compare_page() const;
@@ -114,6 +112,7 @@ class Resync : public std::enable_shared_from_this<Resync> {
   std::vector<std::weak_ptr<CopyStep>> copy_steps_;
   bool is_urgent_ = false;
   bool is_backup_full_ = false;
+  CallbackScope scope_;
 };
 
 }  // namespace seamfs::replication

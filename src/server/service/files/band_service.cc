@@ -83,15 +83,14 @@ void BandService::update_record(Request request, wire::BandRecord record, Versio
 
   Store& store = group_.server.store;
   const ChunkId chunk = get_record_chunk(request);
-  Version version;
-  const bool is_loaded = store.can_query([&] {
+  const std::optional<Version> version = store.try_query([&] {
     store.prefetch_chunk(chunk, get_record_range(request));
     std::ignore = store.get_file_state(chunk.group, chunk.inode);
-    version = store.get_chunk_version(chunk);
+    return store.get_chunk_version(chunk);
   });
   // Another request may have stored a record during the read.
-  if (!is_loaded || !group_.can_serve() || group_.server.map.is_deleted(chunk.inode) ||
-      (version != chunk_version && SEAMFS_RULE("B1.version"))) {
+  if (!version || !group_.can_serve() || group_.server.map.is_deleted(chunk.inode) ||
+      (*version != chunk_version && SEAMFS_RULE("B1.version"))) {
     SEAMFS_COVER("server.band_request_repeated");
     return store.load_index(
         [&store, chunk] { std::ignore = store.get_file_state(chunk.group, chunk.inode); },

@@ -21,9 +21,7 @@ constexpr int kPrefetchedRangeCount = 48;
 
 // Also false if the answer would have to wait for the index.
 bool has_version(Store& store, ChunkId chunk, Version expected_version) {
-  Version version;
-  return store.can_query([&] { version = store.get_chunk_version(chunk); }) &&
-         version == expected_version;
+  return store.try_query([&] { return store.get_chunk_version(chunk); }) == expected_version;
 }
 
 Error make_cancel_error() { return {ECANCELED, "request was cancelled"}; }

@@ -149,13 +149,14 @@ Status ReferenceService::start_request(const wire::FragmentRequest& request, Ext
   }
   if (has_many_chunks) return close_in_stored_chunk(request, std::move(callback));
   const ChunkId chunk{group_.id, request.inode(), get_chunk_index(range.begin)};
-  ChunkData current;
-  if (!server.store.can_query([&] { current = query_page(server.store, chunk, range); })) {
+  auto queried = server.store.try_query([&] { return query_page(server.store, chunk, range); });
+  if (!queried) {
     restart_after_load(request, std::move(extents), range, std::move(callback));
     return {};
   }
+  ChunkData& current = *queried;
   wire::FragmentResponse response;
-  // Outside can_query(), this listing is charged to the store's rate for fragmented chunks.
+  // Outside try_query(), this listing is charged to the store's rate for fragmented chunks.
   const ByteRange page = find_page(server.store, chunk, range);
   if (page.end < range.end) response.set_next_offset(page.end);
   if (request.has_close()) {
