@@ -14,13 +14,18 @@
 
 namespace seamfs {
 
+class AttributeReader;
 class DirectoryPrefetcher;
+class Disconnector;
+class HandleTable;
 class InodeCache;
 class InodeReader;
 class LockConfirmer;
+class NamespaceClient;
 class PrefetchedFiles;
 class SessionManager;
 class SetIdRemover;
+class WriteErrorTracker;
 
 inline constexpr std::chrono::seconds kDisconnectTimeout{30};
 
@@ -83,7 +88,7 @@ FileLayout get_file_layout(const wire::Inode& inode);
 // may have taken effect, and a new session serves all other calls.
 class Client {
  public:
-  Client(Runtime& runtime, Network& network, ClientOptions options);
+  Client(Runtime& runtime, Network& network, const ClientOptions& options);
   ~Client();
 
   // Opens the first session. Call once. After a failure all operations fail with ENOTCONN.
@@ -142,17 +147,13 @@ class Client {
   [[nodiscard]] bool may_have_set_id_files() const;
   void truncate(InodeId inode, uint64_t size, Callback<void> callback);
   // Sends any call as it is.
-  void execute_call(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback) {
-    call_namespace(std::move(request), std::move(callback));
-  }
+  void execute_call(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback);
   // For list_handles(), if the handle is not the calling process's.
   void set_opening_process(HandleId handle, uint32_t process_id);
   // Oldest first.
   [[nodiscard]] std::vector<OpenHandle> list_handles() const;
   // The audit log names `process` for the changes that are called later. Returns the previous one.
-  CallingProcess exchange_calling_process(CallingProcess process) {
-    return std::exchange(calling_process_, std::move(process));
-  }
+  CallingProcess exchange_calling_process(CallingProcess process);
   // Returns what the quotas that apply to `inode` leave of the cluster's capacity.
   void get_capacity(InodeId inode, Callback<Capacity> callback);
   // Describes the given sessions, which may have ended.
@@ -211,7 +212,7 @@ class Client {
 
   // Returns 0 if the handle is not open.
   [[nodiscard]] InodeId get_handle_inode(HandleId handle) const;
-  [[nodiscard]] bool is_open(InodeId inode) const { return open_files_.contains(inode); }
+  [[nodiscard]] bool is_open(InodeId inode) const;
   // As DataClient::is_file_in_use().
   [[nodiscard]] bool is_file_in_use(InodeId inode) const;
   // The current session, or 0 while there is none.
@@ -223,96 +224,37 @@ class Client {
  private:
   enum class ResizeMode { kTruncate, kExtend, kConfirm };
 
-  struct Handle {
-    InodeId inode = 0;
-    SessionId session = 0;
-    HandleId data_handle = 0;
-    bool is_writable = false;
-    uint32_t process_id = 0;
-    Status inherited_loss;
-    uint32_t opening_process_id = process_id;
-  };
-
-  struct OpenFile {
-    size_t handle_count = 0;  // Includes handles that are being closed.
-  };
-
   // Calls the DataClient `method` with the handle, `arguments` and the callback.
   template <typename T, typename Method, typename... Arguments>
   void run_on_handle(HandleId handle, Callback<T> callback, Method method,
                      Arguments&&... arguments);
-  [[nodiscard]] DataClient& get_data_client() const;
-  [[nodiscard]] Result<Handle> find_handle(HandleId handle) const;
-  // Storage servers refuse the admin certificate, so a request to them would wait forever.
-  [[nodiscard]] Status check_data_access() const;
   void open_handle(InodeId inode, bool is_writable, Callback<HandleId> callback);
   // Passes the new writable `handle` to `callback` once no other session caches the file (M11).
   void revoke_data_leases(HandleId handle, Callback<HandleId> callback);
   void release_file(InodeId inode);
-  // Passes the file's loss to `handle`, and the first time also to the writable handles of its
-  // process.
-  void inherit_loss(HandleId handle);
-  // Returns a function to call with the range of a write that starts now, if that succeeds. It is
-  // null if the file has no reported loss.
-  [[nodiscard]] std::function<void(ByteRange)> make_rewrite_recorder(HandleId handle);
-  [[nodiscard]] Callback<void> track_rewrite(HandleId handle, const ExtentList& extents,
-                                             Callback<void> callback);
-  [[nodiscard]] Callback<uint64_t> track_rewrite(HandleId handle, const Buffer& data,
-                                                 Callback<uint64_t> callback);
-  // Returns a callback that fails if `handle` has inherited a loss by now. A successful
-  // sync also erases the handle's rewritten ranges from the file's loss, and one that fails with
-  // ENOSPC records the handle's process.
-  [[nodiscard]] Callback<void> add_inherited_loss(HandleId handle, Callback<void> callback);
-  void finish_truncation();
-  void close_all_handles();
-  void complete_stripes();
-  void finish_disconnect();
-  // As DataClient::flush_all_files(). The handles of the affected files report a loss (P7).
-  void flush_all_files(Callback<void> callback);
-
-  void call_namespace(wire::NamespaceRequest request, Callback<wire::NamespaceReply> callback,
-                      SessionId required_session = 0);
-  void send_namespace_request(wire::NamespaceRequest request,
-                              Callback<wire::NamespaceReply> callback, SessionId required_session);
-  void change_namespace(wire::NamespaceRequest request, Callback<void> callback,
-                        SessionId required_session = 0);
   void resize_file(HandleId handle, uint64_t size, ResizeMode mode, Callback<void> callback);
   void send_truncate(wire::NamespaceRequest request, Callback<void> callback,
                      SessionId required_session = 0);
   void look_up_entry(InodeId parent, std::string name, bool declares_file,
                      Callback<wire::Inode> callback);
-  void query_attributes(InodeId inode, Callback<FileAttributes> callback);
-  // Sends both requests at once.
-  void query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback);
-  void get_size(const FileLayout& layout, Callback<FileSize> callback);
   // Saves all nodes' writes to `range` of the file.
   void save_writes(InodeId inode, ByteRange range, Callback<void> callback);
   // Saves all nodes' writes to the file and returns the time of the newest saved write.
   void get_write_time(InodeId inode, Callback<int64_t> callback);
 
   Runtime& runtime_;
-  const std::string node_name_;
-  CallingProcess calling_process_;
   std::unique_ptr<SessionManager> sessions_;
   InodeCache& inodes_;
+  std::unique_ptr<HandleTable> handles_;
+  std::unique_ptr<WriteErrorTracker> write_errors_;
+  std::unique_ptr<NamespaceClient> namespace_;
   std::unique_ptr<InodeReader> inode_reader_;
+  std::unique_ptr<AttributeReader> attribute_reader_;
   std::unique_ptr<LockConfirmer> locks_;
   std::unique_ptr<SetIdRemover> set_id_remover_;
   std::unique_ptr<PrefetchedFiles> prefetched_files_;
   std::unique_ptr<DirectoryPrefetcher> prefetcher_;
-  std::map<HandleId, Handle> handles_;
-  std::map<HandleId, RangeSet> rewritten_ranges_;  // The lost bytes that a handle has written.
-  std::map<InodeId, OpenFile> open_files_;
-  HandleId next_handle_ = 1;
-  bool is_admin_ = false;  // Known once the manager has returned an inode.
-
-  size_t pending_truncation_count_ = 0;
-  // The handles that disconnect() closes once pending_truncation_count_ is 0.
-  std::optional<std::map<HandleId, Handle>> deferred_handles_;
-  bool is_disconnecting_ = false;
-  Callback<void> disconnect_callback_;
-  Status disconnect_status_;
-  Timer disconnect_timer_;
+  std::unique_ptr<Disconnector> disconnector_;
 };
 
 }  // namespace seamfs

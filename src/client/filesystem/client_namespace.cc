@@ -1,17 +1,18 @@
 // The Client's calls to the manager.
 #include <sys/stat.h>
 
+#include "client/filesystem/attribute_reader.h"
 #include "client/filesystem/client.h"
 #include "client/filesystem/directory_prefetcher.h"
+#include "client/filesystem/disconnector.h"
 #include "client/filesystem/inode_cache.h"
 #include "client/filesystem/inode_reader.h"
+#include "client/filesystem/namespace_client.h"
 #include "client/filesystem/prefetched_files.h"
 #include "client/filesystem/session_manager.h"
 #include "client/filesystem/set_id_remover.h"
 #include "shared/common/callbacks.h"
 #include "shared/common/survey_layout.h"
-#include "shared/protocol/conversions.h"
-#include "shared/protocol/extended_attributes.h"
 
 namespace seamfs {
 namespace {
@@ -28,32 +29,6 @@ Request make_request(InodeId inode, std::string name = {}) {
   return request;
 }
 
-bool is_read_only(const Request& request) {
-  return request.has_lookup() || request.has_get_inode() || request.has_read_directory() ||
-         request.has_get_capacity() || request.has_list_events() ||
-         request.has_list_reservations() || request.has_list_quotas();
-}
-
-Status validate_request(const Request& request) {
-  const size_t name_bytes = std::max(request.name().size(), request.rename().new_name().size());
-  if (name_bytes > kMaxNameBytes) {
-    return make_error(ENAMETOOLONG, "name has {} bytes, the limit is {}", name_bytes,
-                      kMaxNameBytes);
-  }
-  if (const size_t size = request.create().symlink_target().size(); size > kMaxSymlinkBytes) {
-    return make_error(ENAMETOOLONG, "link target has {} bytes, the limit is {}", size,
-                      kMaxSymlinkBytes);
-  }
-  if (request.truncate().size() > kMaxFileBytes) {
-    return make_error(EFBIG, "size {} exceeds the limit of {}", request.truncate().size(),
-                      kMaxFileBytes);
-  }
-  if (request.has_set_extended_attribute()) {
-    return validate_extended_attribute_change(request.set_extended_attribute());
-  }
-  return {};
-}
-
 Request make_create_call(InodeId parent, std::string name, Request::Create create) {
   Request request = make_request(parent, std::move(name));
   *request.mutable_create() = std::move(create);
@@ -68,22 +43,6 @@ Callback<Reply> extract_create_result(Callback<CreateResult> callback) {
   });
 }
 
-FileAttributes merge_attributes(wire::Inode inode, const FileSize& size) {
-  const int64_t write_time = size.modification_time_ns;
-  if (write_time > inode.data_time_baseline_ns()) {
-    // A truncate may be later than the write. A time that was set into the future is not.
-    const bool is_set_ahead = inode.modification_time_ns() > inode.change_time_ns() ||
-                              (inode.has_future_modification_time_ns() &&
-                               inode.modification_time_ns() == inode.future_modification_time_ns());
-    if (is_set_ahead || write_time > inode.modification_time_ns()) {
-      inode.set_modification_time_ns(write_time);
-    }
-    inode.set_change_time_ns(std::max(inode.change_time_ns(), write_time));
-  }
-  return {std::move(inode),       size.size,      size.stored_bytes,
-          size.has_accepted_loss, size.is_hidden, size.is_lower_bound};
-}
-
 }  // namespace
 
 Status FileAttributes::check_size() const {
@@ -91,57 +50,12 @@ Status FileAttributes::check_size() const {
   return make_hidden_size_error(inode.id(), size);
 }
 
-void Client::call_namespace(Request request, Callback<Reply> callback, SessionId required_session) {
-  if (const Status status = validate_request(request); !status) {
-    return make_deferred(runtime_, std::move(callback))(std::unexpected(status.error()));
-  }
-  if (is_read_only(request)) {
-    return send_namespace_request(std::move(request), std::move(callback), required_session);
-  }
-  wire::Actor& actor = *request.mutable_actor();
-  actor.set_node_name(node_name_);
-  actor.set_process_id(calling_process_.process_id);
-  actor.set_uid(calling_process_.uid);
-  for (const ByteRange uids : calling_process_.overridden_uids) {
-    encode_range(uids, request.add_overridden_uids());
-  }
-  // Another node may take the change as the signal that this node's files are complete.
-  flush_all_files([this, request = std::move(request), callback = std::move(callback),
-                   required_session](const Status& /*status*/) mutable {
-    if (required_session != 0 && required_session != get_session_id()) {
-      return callback(std::unexpected(make_expiry_error(required_session)));
-    }
-    send_namespace_request(std::move(request), std::move(callback), required_session);
-  });
+void Client::execute_call(Request request, Callback<Reply> callback) {
+  namespace_->execute_call(std::move(request), std::move(callback));
 }
 
-void Client::send_namespace_request(Request request, Callback<Reply> callback,
-                                    SessionId required_session) {
-  const bool is_change = !is_read_only(request);
-  if (is_change) prefetcher_->observe_change();
-  auto handle_response = [this, generation = sessions_->get_declared_files().get_generation(),
-                          callback = std::move(callback)](auto response) mutable {
-    if (!response) return callback(std::unexpected(std::move(response.error())));
-    Reply& reply = *response->mutable_namespace_reply();
-    is_admin_ |= reply.is_admin();
-    if (reply.is_declared()) {
-      sessions_->get_declared_files().record_declaration(reply.inode().id(), generation,
-                                                         reply.has_data_leases());
-    }
-    callback(std::move(reply));
-  };
-  wire::ManagerRequest envelope;
-  *envelope.mutable_namespace_request() = std::move(request);
-  sessions_->call(std::move(envelope),
-                  {.is_repeatable = !is_change, .required_session = required_session},
-                  std::move(handle_response));
-}
-
-void Client::change_namespace(Request request, Callback<void> callback,
-                              SessionId required_session) {
-  call_namespace(std::move(request),
-                 on_success<Reply>(std::move(callback), [](const Reply&, auto done) { done({}); }),
-                 required_session);
+CallingProcess Client::exchange_calling_process(CallingProcess process) {
+  return std::exchange(namespace_->get_calling_process(), std::move(process));
 }
 
 void Client::lookup(InodeId parent, std::string name, Callback<wire::Inode> callback) {
@@ -199,90 +113,46 @@ bool Client::may_have_set_id_files() const { return inodes_.has_set_id_candidate
 void Client::get_attributes(InodeId inode, Callback<FileAttributes> callback) {
   prefetched_files_->find_attributes(
       inode, [this, inode, callback = std::move(callback)](const FileAttributes* leased) mutable {
-        if (leased == nullptr) return query_attributes(inode, std::move(callback));
+        if (leased == nullptr)
+          return attribute_reader_->query_attributes(inode, std::move(callback));
         make_deferred(runtime_, std::move(callback))(*leased);
       });
-}
-
-void Client::query_attributes(InodeId inode, Callback<FileAttributes> callback) {
-  if (is_open(inode) && inodes_.find_leased(inode, wire::InodeLease::ATTRIBUTES) == nullptr) {
-    return query_inode_and_size(get_file_layout(*inodes_.find_last_known(inode)),
-                                std::move(callback));
-  }
-  auto add_size = [this](wire::Inode file, Callback<FileAttributes> done) {
-    if (!S_ISREG(file.mode())) {
-      const uint64_t size = file.symlink_target().size();
-      return done(FileAttributes{std::move(file), size, size});
-    }
-    const FileLayout layout = get_file_layout(file);
-    get_size(layout, on_success<FileSize>(std::move(done), [file = std::move(file)](
-                                                               FileSize size, auto merged) mutable {
-               merged(merge_attributes(std::move(file), size));
-             }));
-  };
-  inode_reader_->read_inode(inode, wire::InodeLease::ATTRIBUTES,
-                            on_success<wire::Inode>(std::move(callback), std::move(add_size)));
-}
-
-void Client::query_inode_and_size(const FileLayout& layout, Callback<FileAttributes> callback) {
-  struct Query {
-    Callback<FileAttributes> callback;
-    std::optional<Result<wire::Inode>> inode;
-    std::optional<Result<FileSize>> size;
-
-    void finish_if_complete() {
-      if (!inode || !size) return;
-      if (!*inode) return callback(std::unexpected(inode->error()));
-      if (!*size) return callback(std::unexpected(size->error()));
-      callback(merge_attributes(**inode, **size));
-    }
-  };
-  const auto query = std::make_shared<Query>(Query{std::move(callback)});
-  inode_reader_->read_inode(layout.inode, wire::InodeLease::ATTRIBUTES,
-                            [query](Result<wire::Inode> inode) {
-                              query->inode.emplace(std::move(inode));
-                              query->finish_if_complete();
-                            });
-  get_size(layout, [query](Result<FileSize> size) {
-    query->size.emplace(std::move(size));
-    query->finish_if_complete();
-  });
 }
 
 void Client::create(InodeId parent, std::string name, Request::Create request,
                     Callback<CreateResult> callback) {
   Request envelope = make_create_call(parent, std::move(name), std::move(request));
-  call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
+  namespace_->execute_call(std::move(envelope), extract_create_result(std::move(callback)));
 }
 
 void Client::create_for_open(InodeId parent, std::string name, Request::Create request,
                              Callback<CreateResult> callback) {
   Request envelope = make_create_call(parent, std::move(name), std::move(request));
   envelope.set_declares_file(true);
-  call_namespace(std::move(envelope), extract_create_result(std::move(callback)));
+  namespace_->execute_call(std::move(envelope), extract_create_result(std::move(callback)));
 }
 
 void Client::link(InodeId inode, InodeId parent, std::string name, Callback<wire::Inode> callback) {
   Request request = make_request(parent, std::move(name));
   request.set_linked_inode(inode);
   request.set_lease_level(wire::InodeLease::ATTRIBUTES);
-  call_namespace(std::move(request),
-                 on_success<Reply>(std::move(callback), [](Reply reply, auto done) {
-                   done(std::move(*reply.mutable_inode()));
-                 }));
+  namespace_->execute_call(std::move(request),
+                           on_success<Reply>(std::move(callback), [](Reply reply, auto done) {
+                             done(std::move(*reply.mutable_inode()));
+                           }));
 }
 
 void Client::remove(InodeId parent, std::string name, bool is_directory, Callback<void> callback) {
   Request request = make_request(parent, std::move(name));
   request.mutable_remove()->set_is_directory(is_directory);
-  change_namespace(std::move(request), std::move(callback));
+  namespace_->execute_change(std::move(request), std::move(callback));
 }
 
 void Client::rename(InodeId parent, std::string name, Request::Rename request,
                     Callback<void> callback) {
   Request envelope = make_request(parent, std::move(name));
   *envelope.mutable_rename() = std::move(request);
-  change_namespace(std::move(envelope), std::move(callback));
+  namespace_->execute_change(std::move(envelope), std::move(callback));
 }
 
 void Client::read_directory(InodeId inode, std::string previous_name,
@@ -294,7 +164,7 @@ void Client::read_directory(InodeId inode, std::string previous_name,
     prefetcher_->observe_page(inode, page);
     done(std::move(page));
   };
-  call_namespace(std::move(request), on_success<Reply>(std::move(callback), return_page));
+  namespace_->execute_call(std::move(request), on_success<Reply>(std::move(callback), return_page));
 }
 
 void Client::set_attributes(InodeId inode, Request::SetAttributes changes,
@@ -303,13 +173,13 @@ void Client::set_attributes(InodeId inode, Request::SetAttributes changes,
   *request.mutable_set_attributes() = std::move(changes);
   request.set_lease_level(wire::InodeLease::ATTRIBUTES);
   if (!request.set_attributes().has_modification_time_ns()) {
-    return change_namespace(std::move(request), std::move(callback));
+    return namespace_->execute_change(std::move(request), std::move(callback));
   }
   get_write_time(
       inode, on_success<int64_t>(std::move(callback), [this, request = std::move(request)](
                                                           int64_t write_time, auto done) mutable {
         request.mutable_set_attributes()->set_data_time_baseline_ns(write_time);
-        change_namespace(std::move(request), std::move(done));
+        namespace_->execute_change(std::move(request), std::move(done));
       }));
 }
 
@@ -326,20 +196,23 @@ void Client::set_extended_attribute(InodeId inode, Request::SetExtendedAttribute
     Request protection = make_request(reply.inode().id());
     protection.mutable_set_protection()->set_is_protected(true);
     protection.mutable_set_protection()->set_is_write_once(true);
-    change_namespace(std::move(protection), [done = std::move(done)](const Status& status) mutable {
-      done(status || status.error().code == EPERM ? Status() : status);
-    });
+    namespace_->execute_change(std::move(protection),
+                               [done = std::move(done)](const Status& status) mutable {
+                                 done(status || status.error().code == EPERM ? Status() : status);
+                               });
   };
-  call_namespace(std::move(request), on_success<Reply>(std::move(callback), update_header));
+  namespace_->execute_call(std::move(request),
+                           on_success<Reply>(std::move(callback), update_header));
 }
 
 void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {
   auto query = [this](const wire::Inode& file, Callback<int64_t> done) {
     if (!S_ISREG(file.mode())) return done(0);
     auto query_size = [this, layout = get_file_layout(file)](Callback<int64_t> saved) {
-      get_size(layout, on_success<FileSize>(std::move(saved), [](FileSize size, auto timed) {
-                 timed(size.modification_time_ns);
-               }));
+      attribute_reader_->get_size(
+          layout, on_success<FileSize>(std::move(saved), [](FileSize size, auto timed) {
+            timed(size.modification_time_ns);
+          }));
     };
     save_writes(file.id(), kWholeFile, on_success<void>(std::move(done), std::move(query_size)));
   };
@@ -358,11 +231,11 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
   growth.mutable_truncate()->set_is_grow_only(true);
   const bool removes_bytes = !request.truncate().is_grow_only();
   if (removes_bytes) growth.mutable_truncate()->set_confirms_size(true);
-  if (removes_bytes) ++pending_truncation_count_;
+  if (removes_bytes) disconnector_->begin_truncation();
   auto handle_result = [this, growth, required_session, removes_bytes,
                         follows_report = sessions_->get_losses().is_reported(request.inode()),
                         callback = std::move(callback)](Status status) mutable {
-    if (removes_bytes) finish_truncation();
+    if (removes_bytes) disconnector_->finish_truncation();
     if (status && removes_bytes) {
       sessions_->get_losses().record_truncation(growth.inode(), growth.truncate().size(),
                                                 follows_report);
@@ -371,7 +244,7 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
     auto grow = [this, growth, required_session, status](const FileAttributes& file,
                                                          Callback<void> done) {
       if (file.size > growth.truncate().size()) return done(status);
-      change_namespace(growth, std::move(done), required_session);
+      namespace_->execute_change(growth, std::move(done), required_session);
     };
     auto query_size = [this, inode = growth.inode(), grow = std::move(grow)](Callback<void> done) {
       get_attributes(inode, on_success<FileAttributes>(std::move(done), grow));
@@ -380,17 +253,17 @@ void Client::send_truncate(Request request, Callback<void> callback, SessionId r
     save_writes(growth.inode(), {growth.truncate().size(), kMaxFileBytes},
                 on_success<void>(std::move(callback), std::move(query_size)));
   };
-  change_namespace(std::move(request), std::move(handle_result), required_session);
+  namespace_->execute_change(std::move(request), std::move(handle_result), required_session);
 }
 
 void Client::get_capacity(InodeId inode, Callback<Capacity> callback) {
   Request request = make_request(inode);
   request.mutable_get_capacity();
-  call_namespace(std::move(request),
-                 on_success<Reply>(std::move(callback), [](const Reply& reply, auto done) {
-                   done(Capacity{reply.total_bytes(), reply.free_bytes(), reply.total_name_count(),
-                                 reply.free_name_count()});
-                 }));
+  namespace_->execute_call(
+      std::move(request), on_success<Reply>(std::move(callback), [](const Reply& reply, auto done) {
+        done(Capacity{reply.total_bytes(), reply.free_bytes(), reply.total_name_count(),
+                      reply.free_name_count()});
+      }));
 }
 
 void Client::list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback) {

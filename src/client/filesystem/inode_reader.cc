@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/filesystem/handle_table.h"
+#include "client/filesystem/namespace_client.h"
 #include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 
@@ -37,7 +39,7 @@ void InodeReader::look_up(const InodeCache::Name& name, bool declares_file,
   request.set_lease_level(wire::InodeLease::ATTRIBUTES);
   // With a lease on its times, each client that has resolved a path would delay a create there.
   request.set_directory_lease_level(wire::InodeLease::NAME);
-  client_.execute_call(std::move(request), extract_inode(std::move(callback)));
+  namespace_.execute_call(std::move(request), extract_inode(std::move(callback)));
 }
 
 void InodeReader::read_inode(InodeId inode, LeaseLevel level, Callback<wire::Inode> callback) {
@@ -45,7 +47,7 @@ void InodeReader::read_inode(InodeId inode, LeaseLevel level, Callback<wire::Ino
     return make_deferred(runtime_, std::move(callback))(*leased);
   }
   const wire::Inode* last_known = inodes_.find_last_known(inode);
-  if (last_known == nullptr || (inode != kRootInode && !client_.is_open(inode))) {
+  if (last_known == nullptr || (inode != kRootInode && !handles_.is_open(inode))) {
     return fetch_inode(inode, level, std::move(callback));
   }
   if (!inodes_.is_valid() && !overdue_inodes_.empty()) {
@@ -82,7 +84,7 @@ void InodeReader::fetch_inode(InodeId inode, LeaseLevel level, Callback<wire::In
   request.mutable_get_inode();
   request.set_lease_level(std::max(level, wire::InodeLease::NAME));
   request.set_directory_lease_level(request.lease_level());
-  client_.execute_call(std::move(request), extract_inode(std::move(callback)));
+  namespace_.execute_call(std::move(request), extract_inode(std::move(callback)));
 }
 
 void InodeReader::confirm_open_files(InodeId inode, Callback<void> callback) {

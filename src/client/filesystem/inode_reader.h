@@ -2,17 +2,20 @@
 
 #include <set>
 
-#include "client/filesystem/client.h"
 #include "client/filesystem/inode_cache.h"
 
 namespace seamfs {
+
+class HandleTable;
+class NamespaceClient;
 
 // Reads inodes from the cache where a lease allows it, and otherwise from the manager (M11).
 // Callbacks run from deferred tasks.
 class InodeReader {
  public:
-  InodeReader(Runtime& runtime, Client& client, InodeCache& inodes)
-      : runtime_(runtime), client_(client), inodes_(inodes) {}
+  InodeReader(Runtime& runtime, NamespaceClient& namespace_client, const HandleTable& handles,
+              InodeCache& inodes)
+      : runtime_(runtime), namespace_(namespace_client), handles_(handles), inodes_(inodes) {}
 
   void look_up(const InodeCache::Name& name, bool declares_file, Callback<wire::Inode> callback);
   // The fields that `level` covers are current. Only while no manager grants renewals, an open file
@@ -34,7 +37,8 @@ class InodeReader {
   void schedule_fallback(const std::shared_ptr<Read>& read, Duration delay);
 
   Runtime& runtime_;
-  Client& client_;
+  NamespaceClient& namespace_;
+  const HandleTable& handles_;
   InodeCache& inodes_;
   std::set<InodeId> overdue_inodes_;  // Their reads have fallen back, and still await a reply.
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "shared/cluster/installation_id.h"
+#include "shared/common/callbacks.h"
 #include "shared/protocol/conversions.h"
 #include "shared/protocol/limits.h"
 
@@ -105,6 +106,12 @@ void SessionManager::finish_stop() {
   link_.stop();
   paths_.stop();
   runtime_.defer(std::exchange(on_stopped_, nullptr));
+}
+
+void SessionManager::flush_all_files(Callback<void> callback) {
+  callback = make_deferred(runtime_, std::move(callback));
+  if (!session_) return callback({});
+  get_data_client().flush_all_files(std::move(callback));
 }
 
 void SessionManager::wait_for_session(Callback<Session*> callback) {

@@ -29,6 +29,15 @@ class SessionManager final : private ManagerLink::Listener {
 
   // Null while there is no session.
   [[nodiscard]] Session* get_session() const { return session_.get(); }
+  // 0 while there is no session.
+  [[nodiscard]] SessionId get_session_id() const { return session_ ? session_->get_id() : 0; }
+  // Requires a session.
+  [[nodiscard]] DataClient& get_data_client() const { return session_->get_data_client(); }
+  [[nodiscard]] bool is_file_in_use(InodeId inode) const {
+    return session_ && get_data_client().is_file_in_use(inode);
+  }
+  // As DataClient::flush_all_files(). The handles of the affected files report a loss (P7).
+  void flush_all_files(Callback<void> callback);
   // Waits until there is a session, or fails with ENOTCONN after stop().
   void wait_for_session(Callback<Session*> callback);
   // As wait_for_session(), and as DeclaredFiles::declare_file(). It needs no manager for a file

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "client/filesystem/client.h"
 #include "shared/common/callbacks.h"
 
 namespace seamfs {

@@ -8,6 +8,8 @@
 
 namespace seamfs {
 
+class Client;
+
 // Removes the set-ID bits of open files before they are written.
 class SetIdRemover {
  public:
