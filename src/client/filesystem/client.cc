@@ -238,22 +238,20 @@ void Client::erase_exited_writers(InodeId inode, const std::function<bool(uint32
 }
 
 void Client::sync_all_files(Callback<void> callback) {
-  struct Progress {
-    size_t remaining_count = 0;
-    Callback<void> callback;
-    Status status;
+  const HandleTable::Entries& handles = handles_->get_entries();
+  auto next_handle = handles.begin();
+  const auto start_sync = [&](size_t /*index*/, Callback<void> done) {
+    if (next_handle != handles.end())
+      return sync_before_close(next_handle++->first, std::move(done));
+    sessions_->flush_all_files([this, done = std::move(done)](const Status& status) mutable {
+      const Status loss = sessions_->get_losses().take_latest_loss();
+      done(loss ? status : loss);
+    });
   };
-  const auto progress =
-      std::make_shared<Progress>(Progress{handles_->get_entries().size() + 1, std::move(callback)});
-  const auto add_result = [progress](Status status) {
-    if (progress->status) progress->status = std::move(status);
-    if (--progress->remaining_count == 0) progress->callback(progress->status);
-  };
-  for (const auto& [id, handle] : handles_->get_entries()) sync_before_close(id, add_result);
-  sessions_->flush_all_files([this, add_result](const Status& status) {
-    const Status loss = sessions_->get_losses().take_latest_loss();
-    add_result(loss ? status : loss);
-  });
+  join_all<void>(handles.size() + 1, start_sync,
+                 [callback = std::move(callback)](const std::vector<Status>& results) mutable {
+                   callback(get_first_error(results));
+                 });
 }
 
 void Client::hint_writes(HandleId handle, const StridedRange& pattern) {

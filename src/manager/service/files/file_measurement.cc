@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <memory>
 
+#include "shared/common/callbacks.h"
+
 namespace seamfs {
 namespace {
 
 using StoredFiles = std::vector<wire::StoredFile>;
-
-struct Measurement {
-  size_t pending_count = 0;
-  Result<StoredFiles> files;
-  Callback<StoredFiles> callback;
-};
 
 bool has_in_sync_primary(const ClusterMap& map, const wire::Group& group) {
   return std::ranges::any_of(group.in_sync(), [&](const wire::Member& member) {
@@ -49,19 +45,23 @@ void measure_files(const ClusterMap& map, DiskClient& disks, const std::vector<I
     commands[group.primary()].mutable_measure_files()->add_groups(id);
   }
   if (commands.empty()) return callback(make_error(EAGAIN, "the cluster has no groups yet"));
-  StoredFiles files;
-  for (const InodeId inode : inodes) files.emplace_back().set_inode(inode);
-  const auto measurement = std::make_shared<Measurement>(
-      Measurement{commands.size(), std::move(files), std::move(callback)});
-  const auto handle_reply = [measurement](const Result<wire::DiskReply>& reply) {
-    Result<StoredFiles>& sums = measurement->files;
-    if (sums) sums = add_reply(*std::move(sums), reply);
-    if (--measurement->pending_count == 0) measurement->callback(std::move(sums));
-  };
-  for (auto& [target, command] : commands) {
+  const auto sums = std::make_shared<Result<StoredFiles>>();
+  for (const InodeId inode : inodes) (*sums)->emplace_back().set_inode(inode);
+  auto next_command = commands.begin();
+  const auto send_command = [&](size_t /*index*/, Callback<void> done) {
+    auto& [target, command] = *next_command++;
     command.mutable_measure_files()->mutable_inodes()->Assign(inodes.begin(), inodes.end());
-    disks.send_command(running_disks.at(target), std::move(command), handle_reply);
-  }
+    disks.send_command(
+        running_disks.at(target), std::move(command),
+        [sums, done = std::move(done)](const Result<wire::DiskReply>& reply) mutable {
+          if (*sums) *sums = add_reply(std::move(**sums), reply);
+          done({});
+        });
+  };
+  join_all<void>(commands.size(), send_command,
+                 [sums, callback = std::move(callback)](const auto& /*results*/) mutable {
+                   callback(std::move(*sums));
+                 });
 }
 
 }  // namespace seamfs

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/fragments/maintenance/manifest_fetch.h"
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/evidence.h"
 #include "shared/protocol/conversions.h"
@@ -84,7 +85,7 @@ std::vector<TargetId> list_backups(const ClusterMap& map, const wire::Group& gro
 }
 
 // Collects the references in the replies for all chunks of a stripe, or an error.
-struct ReferenceClient::Join {
+struct ReferenceClient::Collector {
   void add_reply(const Result<stripe::FragmentReply>& reply) {
     if (!reply) result = std::unexpected(reply.error());
     if (!result) return;
@@ -100,14 +101,6 @@ struct ReferenceClient::Join {
     if (result->is_fragmented) merge_references(references);
   }
 
-  void finish_chunk() {
-    if (--unfinished_count > 0) return;
-    if (result) std::ranges::sort(result->references, {}, &Extent::offset);
-    callback(std::move(result));
-  }
-
-  Callback<LiveExtents> callback;
-  size_t unfinished_count = 0;
   Result<LiveExtents> result;
 };
 
@@ -240,26 +233,39 @@ void ReferenceClient::send_to_groups(wire::FragmentRequest request, const FileLa
                                      Callback<LiveExtents> callback) {
   std::map<uint64_t, ExtentList> chunks;
   for (const Extent& extent : extents) chunks[get_chunk_index(extent.offset)].push_back(extent);
-  const auto join = std::make_shared<Join>(std::move(callback));
-  for (auto& [index, chunk] : chunks) {
+  struct Part {
+    const ExtentList& extents;
+    const wire::Group& group;
+    TargetId receiver = 0;
+  };
+  std::vector<Part> parts;
+  for (const auto& [index, chunk] : chunks) {
     const wire::Group& group = map_.groups.at(layout.get_group(chunk.front().offset));
-    if (request.has_close()) {
-      request.mutable_close()->set_group(group.id());
-      request.mutable_close()->set_group_epoch(group.epoch());
-    } else {
-      request.mutable_replace()->set_group(group.id());
-    }
-    for (const TargetId target : list_receivers(group)) {
-      ++join->unfinished_count;
-      send_pages(target, request, chunk, 0, join);
-    }
+    for (const TargetId target : list_receivers(group)) parts.push_back({chunk, group, target});
   }
-  if (join->unfinished_count == 0)
-    join->callback(make_error(EAGAIN, "inode {} has no backup", layout.inode));
+  if (parts.empty()) return callback(make_error(EAGAIN, "inode {} has no backup", layout.inode));
+  const auto collector = std::make_shared<Collector>();
+  const auto send_part = [&](size_t index, Callback<void> done) {
+    const Part& part = parts[index];
+    if (request.has_close()) {
+      request.mutable_close()->set_group(part.group.id());
+      request.mutable_close()->set_group_epoch(part.group.epoch());
+    } else {
+      request.mutable_replace()->set_group(part.group.id());
+    }
+    send_pages(part.receiver, request, part.extents, 0, collector, std::move(done));
+  };
+  join_all<void>(parts.size(), send_part,
+                 [collector, callback = std::move(callback)](const auto& /*results*/) mutable {
+                   Result<LiveExtents>& result = collector->result;
+                   if (result) std::ranges::sort(result->references, {}, &Extent::offset);
+                   callback(std::move(result));
+                 });
 }
 
 void ReferenceClient::send_pages(TargetId receiver, wire::FragmentRequest request,
-                                 ExtentList extents, uint64_t offset, std::shared_ptr<Join> join) {
+                                 ExtentList extents, uint64_t offset,
+                                 std::shared_ptr<Collector> collector, Callback<void> done) {
   std::erase_if(extents, [&](const Extent& extent) { return extent.get_range().end <= offset; });
   extents.front() = extents.front().crop({offset, kMaxFileBytes});
   const ByteRange range{extents.front().offset, extents.back().get_range().end};
@@ -271,21 +277,22 @@ void ReferenceClient::send_pages(TargetId receiver, wire::FragmentRequest reques
     encode_extents(extents, page.mutable_replace()->mutable_extents(), payload);
   }
   auto handle_reply = [this, receiver, range, request = std::move(request),
-                       extents = std::move(extents),
-                       join = std::move(join)](const Result<stripe::FragmentReply>& reply) mutable {
-    join->add_reply(reply);
-    if (join->result && request.has_close() &&
+                       extents = std::move(extents), collector = std::move(collector),
+                       done = std::move(done)](const Result<stripe::FragmentReply>& reply) mutable {
+    collector->add_reply(reply);
+    if (collector->result && request.has_close() &&
         !reply->response->maintenance().are_replicas_equal()) {
-      join->result->unverified_groups.insert(request.close().group());
+      collector->result->unverified_groups.insert(request.close().group());
     }
-    const uint64_t next_offset = join->result ? reply->response->next_offset() : 0;
-    if (next_offset == 0) return join->finish_chunk();
+    const uint64_t next_offset = collector->result ? reply->response->next_offset() : 0;
+    if (next_offset == 0) return done({});
     if (next_offset <= range.begin || next_offset >= range.end) {
-      join->add_reply(make_error(EPROTO, "next_offset={} is outside ({}, {})", next_offset,
-                                 range.begin, range.end));
-      return join->finish_chunk();
+      collector->add_reply(make_error(EPROTO, "next_offset={} is outside ({}, {})", next_offset,
+                                      range.begin, range.end));
+      return done({});
     }
-    send_pages(receiver, std::move(request), std::move(extents), next_offset, std::move(join));
+    send_pages(receiver, std::move(request), std::move(extents), next_offset, std::move(collector),
+               std::move(done));
   };
   client_.submit(receiver, std::move(page), std::move(handle_reply), std::move(payload));
 }

@@ -55,7 +55,7 @@ class ReferenceClient {
     Callback<void> callback;
   };
 
-  struct Join;
+  struct Collector;
   using ReceiverSelector = std::function<std::vector<TargetId>(const wire::Group&)>;
 
   // Returns `live`, with `may_have_lost_references` if a backup refers to the stripe of `request`.
@@ -71,7 +71,7 @@ class ReferenceClient {
   // Sends `request` for the parts of `extents` from `offset` on, which are in one chunk, until the
   // receiver has covered all of them.
   void send_pages(TargetId receiver, wire::FragmentRequest request, ExtentList extents,
-                  uint64_t offset, std::shared_ptr<Join> join);
+                  uint64_t offset, std::shared_ptr<Collector> collector, Callback<void> done);
 
   stripe::FragmentClient& client_;
   const ClusterMap& map_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/evidence.h"
 #include "shared/protocol/conversions.h"
@@ -13,21 +14,19 @@ namespace {
 
 struct Search {
   stripe::FragmentClient& client;
-  Callback<LiveExtents> callback;
-  size_t unfinished_count = 0;
   Result<LiveExtents> result;
 };
 
 // Bisects `ranges` until each has at most one chunk of the group.
 void search_group(const std::shared_ptr<Search>& search, TargetId target, bool is_backup,
-                  wire::FragmentRequest request, std::vector<ByteRange> ranges) {
+                  wire::FragmentRequest request, std::vector<ByteRange> ranges,
+                  Callback<void> done) {
   if (ranges.empty() || !search->result || !search->result->references.empty()) {
-    if (--search->unfinished_count == 0) search->callback(std::move(search->result));
-    return;
+    return done({});
   }
   encode_range(ranges.back(), request.mutable_close()->mutable_range());
-  auto handle_reply = [search, target, is_backup, request, ranges = std::move(ranges)](
-                          const Result<stripe::FragmentReply>& reply) mutable {
+  auto handle_reply = [search, target, is_backup, request, ranges = std::move(ranges),
+                       done = std::move(done)](const Result<stripe::FragmentReply>& reply) mutable {
     if (reply) {
       ranges.pop_back();
       // The rest of the range has no other stored chunk.
@@ -50,7 +49,7 @@ void search_group(const std::shared_ptr<Search>& search, TargetId target, bool i
     } else if (reply.error().code != kIndexMiss) {
       search->result = std::unexpected(reply.error());
     }
-    search_group(search, target, is_backup, std::move(request), std::move(ranges));
+    search_group(search, target, is_backup, std::move(request), std::move(ranges), std::move(done));
   };
   search->client.submit(target, std::move(request), std::move(handle_reply));
 }
@@ -69,22 +68,30 @@ bool may_have_lost_references(const ClusterMap& map, const wire::Group& group,
 
 void search_references(stripe::FragmentClient& client, const ClusterMap& map,
                        const ListedStripe& stripe, Callback<LiveExtents> callback) {
-  const auto search = std::make_shared<Search>(client, std::move(callback));
-  wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, 0);
-  // The writer's revision is below the epoch that followed the stripe's.
-  request.mutable_close()->set_stripe_revision(map.revision);
+  const auto search = std::make_shared<Search>(client);
+  std::vector<std::pair<const wire::Group*, TargetId>> replicas;
   for (const auto& [id, group] : map.groups) {
     search->result->liveness.may_have_lost_references |=
         may_have_lost_references(map, group, stripe) && SEAMFS_RULE("S5.search");
-    request.mutable_close()->set_group(id);
-    request.mutable_close()->set_group_epoch(group.epoch());
-    std::vector<TargetId> targets = list_backups(map, group);
-    targets.push_back(group.primary());
-    for (const TargetId target : targets) {
-      ++search->unfinished_count;
-      search_group(search, target, target != group.primary(), request, {{0, kMaxFileBytes}});
-    }
+    for (const TargetId target : list_backups(map, group)) replicas.emplace_back(&group, target);
+    replicas.emplace_back(&group, group.primary());
   }
+  // An empty result would permit the deletion of the stripe.
+  if (replicas.empty()) return callback(make_error(EAGAIN, "the cluster has no groups yet"));
+  const auto search_replica = [&](size_t index, Callback<void> done) {
+    const auto [group, target] = replicas[index];
+    wire::FragmentRequest request = stripe::make_fragment_request(stripe.address, 0);
+    // The writer's revision is below the epoch that followed the stripe's.
+    request.mutable_close()->set_stripe_revision(map.revision);
+    request.mutable_close()->set_group(group->id());
+    request.mutable_close()->set_group_epoch(group->epoch());
+    search_group(search, target, target != group->primary(), std::move(request), {kWholeFile},
+                 std::move(done));
+  };
+  join_all<void>(replicas.size(), search_replica,
+                 [search, callback = std::move(callback)](const auto& /*results*/) mutable {
+                   callback(std::move(search->result));
+                 });
 }
 
 }  // namespace seamfs::fragments

@@ -1,5 +1,6 @@
 #include "server/service/files/size_service.h"
 
+#include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
@@ -77,13 +78,17 @@ bool SizeService::flush_writers(Query& query) {
   query.needs_flush = false;
   if (holders.empty()) return true;
   // A group that changes its primary drops its tasks, and the client resends the query.
-  const auto pending = std::make_shared<std::pair<Query, size_t>>(std::move(query), holders.size());
-  for (const auto& [group, writer] : holders) {
-    group->get_size_flush_rounds().request_flush(writer, inode, kWholeFile, [this, pending] {
-      if (--pending->second > 0) return;
-      server_.runtime.defer([this, pending] { continue_query(std::move(pending->first)); });
-    });
-  }
+  const auto request_flush = [&](size_t index, Callback<void> done) {
+    const auto [group, writer] = holders[index];
+    group->get_size_flush_rounds().request_flush(writer, inode, kWholeFile,
+                                                 [done = std::move(done)]() mutable { done({}); });
+  };
+  join_all<void>(holders.size(), request_flush,
+                 [this, query = std::move(query)](const auto& /*results*/) mutable {
+                   server_.runtime.defer([this, query = std::move(query)]() mutable {
+                     continue_query(std::move(query));
+                   });
+                 });
   return false;
 }
 
