@@ -1,5 +1,7 @@
 #include "client/data/file_reader.h"
 
+#include "shared/common/extent_checks.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -191,6 +193,7 @@ void FileReader::finish_read(Read& read, uint64_t end) {
   if (!extents.empty() && extents.back().get_range().end > end) {
     extents.back().data = extents.back().data.slice(0, end - extents.back().offset);
   }
+  check_extent_order(layout_.inode, {read.range.begin, end}, extents);
   context_.statistics.read_bytes += end - read.range.begin;
   read.callback(ReadResult{end - read.range.begin, std::move(extents)});
 }

@@ -134,6 +134,10 @@ void SavedReads::finish_read(ReadId id, const Status& status) {
     return;
   }
   std::ranges::sort(read.extents, {}, &Extent::offset);
+  // A gap would be read as zeros.
+  SEAMFS_CHECK(is_range_covered(read.range, read.extents) &&
+                   count_inline_bytes(read.extents) == read.range.size(),
+               "offset={} length={}", read.range.begin, read.range.size());
   context_.statistics.read_bytes += read.range.size();
   read.callback(ReadResult{read.range.size(), std::move(read.extents)});
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/data/routing/band_resolver.h"
+#include "shared/common/extent_checks.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::client {
@@ -329,6 +330,7 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
     chunk.is_blocked = true;
     return;
   }
+  check_extent_order(key.first, get_chunk_range(key.second), extents);
   const auto batch = chunk.in_flight.insert(chunk.in_flight.end(), *std::move(chunk.dirty));
   batch->runs = list_runs(extents);
   batch->bounds.end = std::min(batch->bounds.end, batch->runs.back().end);  // After a truncate.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "shared/common/callbacks.h"
+#include "shared/common/extent_checks.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::fragments {
@@ -129,6 +130,7 @@ class Conversion : public std::enable_shared_from_this<Conversion> {
   void commit_references() {
     Mutation mutation = query_mutation();
     const uint64_t byte_count = count_bytes(mutation.extents);
+    check_extent_order(file_.inode, kWholeFile, mutation.extents);
     if (byte_count < count_bytes(written_.references)) {
       SEAMFS_COVER("collection.converted_bytes_changed");
     }

@@ -189,6 +189,7 @@ void GroupLog::apply_mutation(Mutation mutation, Task on_durable) {
       context_.map.is_deleted(mutation.inode)) {
     mutation = make_metadata_mutation(mutation.version, mutation.sets_group_version);
   }
+  SEAMFS_CHECK(mutation.group == group_, "group={} expected_group={}", mutation.group, group_);
   context_.store.append(std::move(mutation), std::move(on_durable));
 }
 

@@ -4,6 +4,7 @@
 
 #include "server/replication/resync/file_totals.h"
 #include "server/replication/resync/resync_scheduler.h"
+#include "shared/common/extent_checks.h"
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::replication {
@@ -366,6 +367,7 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
   // An empty copy deletes the backup's chunk.
   SEAMFS_CHECK(data.extents.empty() == (data.version == Version{}), "inode={} chunk_index={}",
                chunk.inode, chunk.index);
+  check_extent_order(chunk.inode, chunk.get_range(), data.extents);
   const FileState file = context_.store.get_file_state(chunk.group, chunk.inode);
   sent_copies_.push_back(std::move(step));
   wire::ChunkCopy& copy = *context_.channels.add_message(route_, data).mutable_copy();

@@ -5,6 +5,7 @@
 #include "server/replication/truncate_record.h"
 #include "server/service/files/extent_listing.h"
 #include "server/service/files/lost_ranges.h"
+#include "shared/common/extent_checks.h"
 #include "shared/common/test_hooks.h"
 #include "shared/placement/evidence.h"
 #include "shared/protocol/lookup.h"
@@ -373,6 +374,7 @@ void ReadService::start_store_read(Read& read) {
 
 void ReadService::finish_read(Read& read, Version version, ExtentList extents) {
   const Request& request = *read.request;
+  check_extent_order(request.get_inode(), read.range, extents);
   // A read that waited for a repair may see a later truncation.
   if (read.mode == wire::ReadRequest::WAIT && count_bytes(extents) != read.range.size()) {
     resume(make_reference(read));
