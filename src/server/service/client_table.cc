@@ -144,10 +144,6 @@ void ClientTable::close(ConnectionId id) {
   notify_disconnect(id);
 }
 
-void ClientTable::close_all() {
-  while (!clients_.empty()) close(clients_.begin()->first);
-}
-
 void ClientTable::reject(ConnectionId id, const Error& reason) {
   SEAMFS_COVER("server.protocol_violation");
   spdlog::warn("closing client connection {}: {}", id, reason.message);

@@ -38,7 +38,6 @@ class ClientTable {
   // Forgets a connection that has sent no hello, and leaves it open. Returns false for any other.
   bool release_unused_connection(ConnectionId id);
   void close(ConnectionId id);
-  void close_all();
   // Closes the connection of a client that broke the protocol.
   void reject(ConnectionId id, const Error& reason);
 

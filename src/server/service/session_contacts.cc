@@ -7,7 +7,7 @@ namespace {
 
 // Clock rates differ by at most 1%.
 constexpr int kRenewalBoundPercent = 103;
-// A manager that hears most servers has replaced this primary by then.
+// A manager in contact with most servers has replaced this primary by then.
 constexpr Duration kMinManagerAbsence = std::chrono::seconds(8);
 // A client requests a relay every second, and needs a few to replace a peer that fails too.
 constexpr Duration kRelayLifetime = std::chrono::seconds(10);

@@ -16,7 +16,7 @@ constexpr int kMeanSampleCount = 64;
 // Decoding reads data_count times the bytes, so after a burst only one read in kBypassCost may
 // bypass a holder that is merely late.
 constexpr uint64_t kBypassCost = 16;
-constexpr uint64_t kMaxBypassDebt = 64 * kBypassCost;
+constexpr uint64_t kMaxBypassCount = 64 * kBypassCost;
 // Smaller parts of the fetched bytes are copied, so that they do not keep the rest allocated.
 constexpr uint64_t kMaxRetainedByteRatio = 4;
 
@@ -265,7 +265,7 @@ void StripeReader::bypass_late_holders() {
     if (entry->second.start_time > latest_start) return;
     if (entry->second.is_degraded) continue;
     if (!is_silent(entry->second.extent.reference.holder)) {
-      if (bypass_count_ >= kMaxBypassDebt) continue;
+      if (bypass_count_ >= kMaxBypassCount) continue;
       bypass_count_ += kBypassCost;
     }
     SEAMFS_COVER("stripe.late_holder_bypassed");

@@ -35,9 +35,6 @@ class BatchSender {
   void wait_for_completions(Task task) { writer_.wait_for_completions(std::move(task)); }
   // Returns the size from which a batch becomes a stripe, or nothing while none can be written.
   [[nodiscard]] std::optional<uint64_t> get_min_stripe_bytes() const;
-  [[nodiscard]] const stripe::WriterStatistics& get_stripe_statistics() const {
-    return writer_.get_statistics();
-  }
 
  private:
   using Flushes = std::vector<ChunkFlush>;

@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kWriteThreadCount = 8;
 constexpr size_t kReadThreadCount = 32;
-constexpr Duration kHousekeepingInterval = std::chrono::milliseconds(200);
+constexpr Duration kSpaceMeasurementInterval = std::chrono::milliseconds(200);
 
 // Aligned memory for O_DIRECT. As one huge page, it is pinned in one step and is a single
 // scatter-gather element, so that the block layer does not split the write.
@@ -58,7 +58,7 @@ class FileDevice final : public SegmentDevice {
     auto segments = files_.load_segments();
     SEAMFS_RETURN_IF_ERROR(segments);
     initial_segments_ = std::move(*segments);
-    housekeeper_ = std::jthread([this](const std::stop_token& stop) { run_housekeeping(stop); });
+    space_thread_ = std::jthread([this](const std::stop_token& stop) { maintain_space(stop); });
     return {};
   }
 
@@ -141,10 +141,10 @@ class FileDevice final : public SegmentDevice {
     return bytes;
   }
 
-  void run_housekeeping(const std::stop_token& stop) {
+  void maintain_space(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       files_.measure_space();
-      if (!files_.delete_unused_file()) sleep_unless_stopped(stop, kHousekeepingInterval);
+      if (!files_.delete_unused_file()) sleep_unless_stopped(stop, kSpaceMeasurementInterval);
     }
   }
 
@@ -156,7 +156,7 @@ class FileDevice final : public SegmentDevice {
   WorkerPool allocator_{"store-allocate", 1};
   WorkerPool writers_{"store-write", kWriteThreadCount};
   WorkerPool readers_{"store-read", kReadThreadCount};
-  std::jthread housekeeper_;
+  std::jthread space_thread_;
 };
 
 }  // namespace
