@@ -14,6 +14,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Certificates that can be limited, revoked and renewed](decisions/certificates.md)
 - [Chunk size](decisions/chunk-size.md)
 - [Client cache: extents instead of pages](decisions/client-cache.md)
+- [The client's classes, and index queries that return their values](decisions/client-classes-and-index-queries.md)
 - [Leases for writes with and without a pattern](decisions/client-leases.md)
 - [Size, modification time and growth](decisions/coherent-size.md)
 - [Columns, decided for each band](decisions/columns.md)
