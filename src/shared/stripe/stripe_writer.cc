@@ -152,7 +152,6 @@ void StripeWriter::end_attempt(Write& write) {
 // The fragments of an abandoned attempt are never referenced, so the collector deletes them.
 void StripeWriter::restart_write(Write& write, const Error& cause) {
   SEAMFS_COVER("stripe.write_restarted");
-  ++statistics_.abandoned_stripe_count;
   retry_budget_bytes_ -= static_cast<int64_t>(count_bytes(write.extents));
   window_ = std::max(window_ / 2, 1.0);
   if (!first_failure_time_) first_failure_time_ = runtime_.get_time();
@@ -233,7 +232,6 @@ void StripeWriter::handle_failure(Write& write, uint32_t index, TargetId target,
 }
 
 void StripeWriter::resend_fragment(Write& write, uint32_t index) {
-  ++statistics_.resent_fragment_count;
   retry_budget_bytes_ -= static_cast<int64_t>(count_bytes(write.attempt.encoded.fragments[index]));
   send_fragment(write, index);
 }
@@ -288,7 +286,6 @@ void StripeWriter::acknowledge_stripe(Write& write) {
         fragment.holder ? *fragment.holder : fragment.pending_puts.back().target;
   }
   record_stripe_latency(runtime_.get_time() - attempt.start_time);
-  ++statistics_.stripe_count;
 
   write.extents = {};
   for (uint32_t index = 0; index < attempt.fragments.size(); ++index) {
@@ -462,7 +459,6 @@ void StripeWriter::resend_late_fragments(Write& write) {
     return;
   }
   SEAMFS_COVER("stripe.narrowed");
-  ++statistics_.abandoned_stripe_count;
   retry_budget_bytes_ -= static_cast<int64_t>(count_bytes(write.extents));
   start_attempt(write, std::move(placement));
 }

@@ -21,12 +21,6 @@ enum class StripeGoal {
   kSpace,  // The bytes were refused inline. The stripe is as wide as its set allows.
 };
 
-struct WriterStatistics {
-  uint64_t stripe_count = 0;
-  uint64_t resent_fragment_count = 0;
-  uint64_t abandoned_stripe_count = 0;
-};
-
 // Erasure-codes extents and stores the fragments on the members of a stripe set (S1, S2, S7).
 // It acknowledges a stripe without its slowest fragments, and then completes it (S11).
 // It has fewer stripes in flight the longer they take, so that overload queues here (S9).
@@ -58,8 +52,6 @@ class StripeWriter {
 
   // Runs `task` once no acknowledged stripe has a put in progress, possibly within this call.
   void wait_for_completions(Task task);
-
-  [[nodiscard]] const WriterStatistics& get_statistics() const { return statistics_; }
 
  private:
   struct PendingPut {
@@ -144,7 +136,6 @@ class StripeWriter {
   TimePoint last_completion_time_;
   TimePoint unavailable_until_;
   TimePoint suspended_until_;  // No attempt starts before then.
-  WriterStatistics statistics_;
 };
 
 }  // namespace seamfs::stripe
