@@ -10,6 +10,7 @@
 #include <csignal>
 #include <filesystem>
 #include <iterator>
+#include <mutex>
 #include <sstream>
 #include <thread>
 #include <vector>
@@ -22,6 +23,8 @@ namespace {
 constexpr auto kSleepTimeout = std::chrono::seconds(60);
 constexpr auto kShortSleepTimeout = std::chrono::seconds(1);
 constexpr auto kSleepPollInterval = std::chrono::microseconds(1);
+// The timer slack makes the shortest sleep last about this long.
+constexpr auto kYieldDuration = std::chrono::microseconds(50);
 
 // Requests carry thread IDs of this process's PID namespace, and /proc may show another.
 bool has_own_proc() {
@@ -45,6 +48,33 @@ std::string read_proc_file(pid_t thread_id, std::string_view name) {
   return byte_count == 0 ? text : std::string();
 }
 
+// Returns /proc/TID/syscall, or an empty string on failure. The files of recent callers stay open.
+// The kernel checks the permission at each read, and never gives a descriptor to a later thread.
+std::string read_system_call_file(pid_t thread_id) {
+  struct OpenFile {
+    std::mutex mutex;
+    pid_t thread_id = 0;
+    FileDescriptor descriptor;
+  };
+  static std::array<OpenFile, 64> files;
+  OpenFile& file = files[static_cast<size_t>(thread_id) % files.size()];
+  // A read can wait for an execve() of its thread, and that for this mount.
+  const std::unique_lock lock(file.mutex, std::try_to_lock);
+  if (!lock || !has_own_proc()) return read_proc_file(thread_id, "syscall");
+  std::array<char, 256> buffer;  // For the number and eight 64-bit values in hexadecimal.
+  const auto read_text = [&] {
+    return pread(file.descriptor.get(), buffer.data(), buffer.size(), 0);
+  };
+  ssize_t byte_count = file.thread_id == thread_id ? read_text() : -1;
+  if (byte_count < 0) {
+    const std::string path = fmt::format("/proc/{}/syscall", thread_id);
+    file.descriptor = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    file.thread_id = thread_id;
+    byte_count = read_text();
+  }
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(byte_count, 0))};
+}
+
 constexpr uint64_t make_signal_set(std::initializer_list<int> signals) {
   uint64_t set = 0;
   for (const int signal : signals) set |= uint64_t{1} << (signal - 1);
@@ -62,12 +92,16 @@ uint64_t parse_field(const std::string& text, int base, std::string_view field) 
 
 std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting) {
   // The thread queues its request before it sleeps, and shows its registers only while it sleeps.
-  const auto deadline =
-      std::chrono::steady_clock::now() + (is_waiting ? kSleepTimeout : kShortSleepTimeout);
+  const auto start_time = std::chrono::steady_clock::now();
   std::string text;
-  while ((text = read_proc_file(thread_id, "syscall")) == "running\n" &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kSleepPollInterval);
+  while ((text = read_system_call_file(thread_id)) == "running\n") {
+    const auto elapsed = std::chrono::steady_clock::now() - start_time;
+    if (elapsed >= (is_waiting ? kSleepTimeout : kShortSleepTimeout)) break;
+    if (elapsed < kYieldDuration) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(kSleepPollInterval);
+    }
   }
   // The fields are the number, the arguments, the stack pointer and the program counter.
   const std::vector<absl::string_view> fields = absl::StrSplit(text, ' ');
