@@ -86,6 +86,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Servers verify a file's layout](decisions/signed-layouts.md)
 - [What a run of the simulator does and checks](decisions/simulator-runs.md)
 - [Detecting slow targets](decisions/slow-targets.md)
+- [Round trips of small files, and the cost of small writes](decisions/small-files.md)
 - [Small writes: combined at the primary, and converted behind the writers](decisions/small-writes.md)
 - [A ledger for each disk's space](decisions/space-ledger.md)
 - [One commit for each stripe](decisions/spans.md)

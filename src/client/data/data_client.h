@@ -32,8 +32,9 @@ struct FileSize {
   int64_t modification_time_ns = 0;  // Of the newest write, or 0.
   uint64_t stored_bytes = 0;         // At least the saved bytes. May exceed `size`.
   bool has_accepted_loss = false;
-  bool is_lower_bound = false;  // That loss may include the end of the file.
-  bool is_hidden = false;       // The file may have been longer, and has not been salvaged (R8).
+  bool is_lower_bound = false;     // That loss may include the end of the file.
+  bool is_hidden = false;          // The file may have been longer, and has not been salvaged (R8).
+  bool has_other_writers = false;  // Another session may have unsaved writes.
 };
 
 inline std::unexpected<Error> make_hidden_size_error(InodeId inode, uint64_t size) {

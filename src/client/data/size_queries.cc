@@ -71,6 +71,7 @@ void SizeQueries::handle_reply(Query& query, const Result<Reply>& reply) {
     sample.has_accepted_loss |= size.has_accepted_loss();
     sample.is_hidden |= size.is_hidden();
     sample.is_lower_bound |= size.is_lower_bound();
+    sample.has_other_writers |= size.has_other_writers();
     if (--query.unanswered_count > 0) return;
     if (sample.thaw_revision > sample.revision) {
       SEAMFS_COVER("client.size_straddles_truncation");

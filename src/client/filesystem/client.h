@@ -241,6 +241,8 @@ class Client {
   void save_writes(InodeId inode, ByteRange range, Callback<void> callback);
   // Saves all nodes' writes to the file and returns the time of the newest saved write.
   void get_write_time(InodeId inode, Callback<int64_t> callback);
+  // The same for a file that may have unsaved writes, with a further round trip.
+  void save_and_get_write_time(const FileLayout& layout, Callback<int64_t> callback);
 
   Runtime& runtime_;
   std::unique_ptr<SessionManager> sessions_;

@@ -208,15 +208,29 @@ void Client::set_extended_attribute(InodeId inode, Request::SetExtendedAttribute
 void Client::get_write_time(InodeId inode, Callback<int64_t> callback) {
   auto query = [this](const wire::Inode& file, Callback<int64_t> done) {
     if (!S_ISREG(file.mode())) return done(0);
-    auto query_size = [this, layout = get_file_layout(file)](Callback<int64_t> saved) {
-      attribute_reader_->get_size(
-          layout, on_success<FileSize>(std::move(saved), [](FileSize size, auto timed) {
-            timed(size.modification_time_ns);
-          }));
+    const FileLayout layout = get_file_layout(file);
+    auto check_writers = [this, layout](const FileSize& size, Callback<int64_t> checked) {
+      if (!size.has_other_writers) return checked(size.modification_time_ns);
+      save_and_get_write_time(layout, std::move(checked));
     };
-    save_writes(file.id(), kWholeFile, on_success<void>(std::move(done), std::move(query_size)));
+    sessions_->flush_all_files(
+        [this, layout, check_writers, done = std::move(done)](const Status& status) mutable {
+          if (!status) return save_and_get_write_time(layout, std::move(done));
+          attribute_reader_->get_size(layout, on_success<FileSize>(std::move(done), check_writers));
+        });
   };
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(query)));
+}
+
+void Client::save_and_get_write_time(const FileLayout& layout, Callback<int64_t> callback) {
+  auto query_size = [this, layout](Callback<int64_t> saved) {
+    attribute_reader_->get_size(
+        layout, on_success<FileSize>(std::move(saved), [](FileSize size, auto timed) {
+          timed(size.modification_time_ns);
+        }));
+  };
+  save_writes(layout.inode, kWholeFile,
+              on_success<void>(std::move(callback), std::move(query_size)));
 }
 
 void Client::truncate(InodeId inode, uint64_t size, Callback<void> callback) {

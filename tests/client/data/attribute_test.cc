@@ -7,6 +7,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
+PendingCall<void> start_time_change(SimulatedCluster& cluster, size_t client_index,
+                                    const ScriptedFile& file, int64_t modification_time_ns) {
+  wire::NamespaceRequest::SetAttributes changes;
+  changes.set_modification_time_ns(modification_time_ns);
+  return start_client_call<void>(
+      cluster, client_index,
+      [changes, inode = file.get_inode().id()](Client& client, Callback<void> done) {
+        client.set_attributes(inode, changes, std::move(done));
+      });
+}
+
 class AttributeTest : public ClientClusterTest {
  protected:
   FileAttributes get_attributes(size_t index) {
@@ -51,11 +62,7 @@ class AttributeTest : public ClientClusterTest {
 TEST_F(AttributeTest, LateFlushKeepsTheModificationTimeThatAnotherNodeSet) {
   const HoldId hold = hold_requests(0, &wire::DataRequest::has_flush);
   ASSERT_TRUE(files[0].write(100 * kChunkBytes, "abc"));
-  const auto change = start_client_call<void>(cluster, 1, [&](Client& client, Callback<void> done) {
-    wire::NamespaceRequest::SetAttributes changes;
-    changes.set_modification_time_ns(12345);
-    client.set_attributes(files[1].get_inode().id(), changes, std::move(done));
-  });
+  const auto change = start_time_change(cluster, 1, files[1], 12345);
   cluster.run_for(300ms);
   cluster.get_fabric().release_messages(hold);
   ASSERT_TRUE(change.wait_for_result());
@@ -64,6 +71,40 @@ TEST_F(AttributeTest, LateFlushKeepsTheModificationTimeThatAnotherNodeSet) {
 
   ASSERT_TRUE(files[0].save(100 * kChunkBytes, "def"));
   EXPECT_GT(get_attributes(1).inode.modification_time_ns(), 12345);
+}
+
+TEST_F(AttributeTest, OnlyWriterSetsTheModificationTimeWithoutAListing) {
+  hold_requests(0, &wire::DataRequest::has_list_extents);
+  ASSERT_TRUE(files[0].write(0, "abc"));
+  ASSERT_TRUE(start_time_change(cluster, 0, files[0], 12345).wait_for_result());
+  ASSERT_TRUE(files[0].sync());
+  EXPECT_EQ(get_attributes(1).inode.modification_time_ns(), 12345);
+}
+
+// A size query has at most three writers flush (L16).
+TEST(ManyWritersAttributeTest, LateFlushesKeepTheModificationTimeThatAnotherNodeSet) {
+  constexpr size_t kWriterCount = 4;
+  SimulatedCluster cluster({.client_count = kWriterCount + 1});
+  ASSERT_TRUE(cluster.connect_clients());
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.client_batch().requests(),
+                               &wire::DataRequest::has_flush);
+  });
+  std::vector<ScriptedFile> files;
+  for (size_t index = 0; index <= kWriterCount; ++index) files.emplace_back(cluster, index, "file");
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    ASSERT_TRUE(files[index].write(100 * index, "abc"));
+  }
+  const auto change = start_time_change(cluster, kWriterCount, files.back(), 12345);
+  cluster.run_for(300ms);
+  cluster.get_fabric().release_messages(hold);
+  ASSERT_TRUE(change.wait_for_result());
+  for (ScriptedFile& file : files) ASSERT_TRUE(file.sync());
+  const auto query = [&](Client& client, Callback<FileAttributes> done) {
+    client.get_file_attributes(files[0].get_handle(), std::move(done));
+  };
+  const auto attributes = start_client_call<FileAttributes>(cluster, 0, query).wait_for_result();
+  EXPECT_EQ(attributes.value().inode.modification_time_ns(), 12345);
 }
 
 TEST_F(AttributeTest, FlushDoesNotMoveTheModificationTime) {
@@ -117,11 +158,7 @@ TEST_F(AttributeTest, LateSaveOfAnAbsentWriterAdvancesTheModificationTime) {
 // Expected failure: journal/bugs/namespace/absent-writer-supersedes-utimens.md.
 TEST_F(AttributeTest, AbsentWriterKeepsTheModificationTimeThatAnotherNodeSet) {
   pause_writer();
-  const auto change = start_client_call<void>(cluster, 1, [&](Client& client, Callback<void> done) {
-    wire::NamespaceRequest::SetAttributes changes;
-    changes.set_modification_time_ns(12345);
-    client.set_attributes(files[1].get_inode().id(), changes, std::move(done));
-  });
+  const auto change = start_time_change(cluster, 1, files[1], 12345);
   ASSERT_TRUE(change.wait_for_result());
   cluster.get_client_node(0).resume();
   ASSERT_TRUE(files[0].sync());

@@ -175,6 +175,18 @@ Status change_removed_inode(Request& request, KernelInode& inode,
   return {};
 }
 
+// Returns the attributes for the reply to a SETATTR. The kernel sends GETATTR before it shows them,
+// so the servers are asked only after a truncate, or if the reply's size can affect cached pages.
+Result<FileAttributes> get_changed_attributes(MountState& mount, KernelInode& inode, int fields) {
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0 || inode.has_pages) {
+    return mount.sizes.query_attributes(inode);
+  }
+  auto changed = mount.client.call(&Client::get_inode, inode.id);
+  SEAMFS_RETURN_IF_ERROR(changed);
+  const uint64_t size = changed->symlink_target().size();
+  return FileAttributes{*std::move(changed), size, size};
+}
+
 Status change_attributes(Request& request, const std::shared_ptr<KernelInode>& kernel_inode,
                          const struct stat* values, int fields, fuse_file_info* file) {
   const InodeId inode = kernel_inode->id;
@@ -191,7 +203,7 @@ Status change_attributes(Request& request, const std::shared_ptr<KernelInode>& k
     SEAMFS_RETURN_IF_ERROR(truncated);
     SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, *truncated, O_WRONLY));
   }
-  auto attributes = request.mount.sizes.query_attributes(*kernel_inode);
+  auto attributes = get_changed_attributes(request.mount, *kernel_inode, fields);
   SEAMFS_RETURN_IF_ERROR(attributes);
   const auto send_reply = [&](uint64_t size) {
     attributes->size = size;

@@ -27,6 +27,12 @@ bool is_being_sealed(const ClusterMap& map, InodeId inode) {
          map.files.is_sealed(inode);
 }
 
+bool may_have_other_writers(PrimaryGroup& group, InodeId inode, SessionId session) {
+  return group.must_reads_await_report(inode) ||
+         std::ranges::any_of(group.get_leases().list_writers(inode, /*max_count=*/2),
+                             [session](SessionId writer) { return writer != session; });
+}
+
 }  // namespace
 
 void SizeService::handle_request(Request request) {
@@ -149,6 +155,9 @@ void SizeService::answer_after_commit(Request request) {
         reply.set_is_lower_bound(true);
         if (server_.map.is_size_hidden(group, inode)) reply.set_is_hidden(true);
       }
+    }
+    if (may_have_other_writers(*groups_.at(group), inode, pending->request.get_session())) {
+      reply.set_has_other_writers(true);
     }
     const FileState state = server_.store.get_file_state(group, inode);
     if (const auto& findings = server_.replicator.get_findings(group);
