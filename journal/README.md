@@ -37,6 +37,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Extended attributes and hard links](decisions/extended-attributes-and-hard-links.md)
 - [Failover timeouts and rebuild throttling](decisions/failover-timeouts.md)
 - [What the fault campaign checks and excuses](decisions/fault-campaign.md)
+- [The page cache under a file lease](decisions/file-leases.md)
 - [The state of files outside the snapshot](decisions/file-state-table.md)
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)

@@ -197,6 +197,13 @@ class SessionDataClient : public DataClient {
         }));
   }
 
+  void lease_file_for_external_cache(HandleId id, bool may_request, ExternalCache* cache,
+                                     Callback<TimePoint> callback) override {
+    const Handle* handle = start_operation(id, callback);
+    if (handle == nullptr) return;
+    handle->get_file().get_external_leases().lease_file(may_request, cache, std::move(callback));
+  }
+
   void read_when_saved(HandleId id, ByteRange range, Duration timeout,
                        Callback<ReadResult> callback) override {
     const Handle* handle = start_operation(id, callback);

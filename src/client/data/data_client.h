@@ -145,6 +145,12 @@ class DataClient {
   // and ends. All calls pass the same `cache`, which must outlive the session.
   virtual void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
                                         Callback<void> callback) = 0;
+  // As above, for a file lease, which covers all bytes and the size, and ends at the first revoke.
+  // Returns until when it is valid without a further call. Revokes nothing, and fails with EAGAIN
+  // if another session has a write lease. Without `may_request`, only confirms an earlier lease.
+  virtual void lease_file_for_external_cache(HandleId handle, bool may_request,
+                                             ExternalCache* cache,
+                                             Callback<TimePoint> callback) = 0;
   // Waits until every byte of `range` is saved, then reads it. Fails with ETIMEDOUT if one is not
   // saved after `timeout`, or if the servers then do not answer.
   virtual void read_when_saved(HandleId handle, ByteRange range, Duration timeout,

@@ -278,6 +278,12 @@ void Client::lease_for_external_cache(HandleId handle, ByteRange piece, External
   run_on_handle(handle, std::move(callback), &DataClient::lease_for_external_cache, piece, cache);
 }
 
+void Client::lease_file_for_external_cache(HandleId handle, bool may_request, ExternalCache* cache,
+                                           Callback<TimePoint> callback) {
+  run_on_handle(handle, std::move(callback), &DataClient::lease_file_for_external_cache,
+                may_request, cache);
+}
+
 void Client::read_when_saved(HandleId handle, ByteRange range, Duration timeout,
                              Callback<ReadResult> callback) {
   run_on_handle(handle, std::move(callback), &DataClient::read_when_saved, range, timeout);

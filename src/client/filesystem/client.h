@@ -120,6 +120,11 @@ class Client {
   void release_name(InodeId inode);
   // `handler` gets each directory whose name is no longer leased. It must not call the Client.
   void set_directory_handler(std::function<void(InodeId)> handler);
+  // `handler` gets each open file whose attributes are no longer leased, before another node can
+  // change them. It must not call the Client.
+  void set_attribute_handler(std::function<void(InodeId)> handler);
+  // Returns until when the attributes of `inode` are leased, unless that handler is called earlier.
+  [[nodiscard]] TimePoint get_attribute_lease_end(InodeId inode);
   // get_inode(), with current times, and the size from the storage servers (P4).
   void get_attributes(InodeId inode, Callback<FileAttributes> callback);
   void create(InodeId parent, std::string name, wire::NamespaceRequest::Create request,
@@ -187,6 +192,8 @@ class Client {
   void read(HandleId handle, ByteRange range, Callback<ReadResult> callback);
   void lease_for_external_cache(HandleId handle, ByteRange piece, ExternalCache* cache,
                                 Callback<void> callback);
+  void lease_file_for_external_cache(HandleId handle, bool may_request, ExternalCache* cache,
+                                     Callback<TimePoint> callback);
   void read_when_saved(HandleId handle, ByteRange range, Duration timeout,
                        Callback<ReadResult> callback);
   void list_extents(HandleId handle, ByteRange range, bool is_coherent,

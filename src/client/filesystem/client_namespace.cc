@@ -104,6 +104,15 @@ void Client::set_directory_handler(std::function<void(InodeId)> handler) {
   inodes_.set_directory_handler(std::move(handler));
 }
 
+void Client::set_attribute_handler(std::function<void(InodeId)> handler) {
+  inodes_.set_attribute_handler(std::move(handler));
+}
+
+TimePoint Client::get_attribute_lease_end(InodeId inode) {
+  const bool is_leased = inodes_.find_leased(inode, wire::InodeLease::ATTRIBUTES) != nullptr;
+  return is_leased ? inodes_.get_validity_end() : TimePoint::min();
+}
+
 void Client::remove_set_id_bits(InodeId inode, Callback<void> callback) {
   set_id_remover_->remove_bits(inode, std::move(callback));
 }

@@ -236,6 +236,10 @@ void InodeCache::set_level(InodeId inode, Entry& entry, LeaseLevel level) {
   } else if (entry.data_lease_id == 0) {
     entry.data_lease_id = ++last_data_lease_id_;
   }
+  if (entry.level >= wire::InodeLease::ATTRIBUTES && level < wire::InodeLease::ATTRIBUTES &&
+      entry.is_pinned && attribute_handler_) {
+    attribute_handler_(inode);
+  }
   entry.level = level;
   update_open_file_sets(inode, entry);
   if (entry.name.first == 0 || had_name == has_name) return;

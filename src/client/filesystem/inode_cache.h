@@ -69,6 +69,10 @@ class InodeCache {
   void set_directory_handler(std::function<void(InodeId)> handler) {
     directory_handler_ = std::move(handler);
   }
+  // The same for each open file whose lease falls below level ATTRIBUTES.
+  void set_attribute_handler(std::function<void(InodeId)> handler) {
+    attribute_handler_ = std::move(handler);
+  }
 
  private:
   struct Entry {
@@ -105,6 +109,7 @@ class InodeCache {
   Runtime& runtime_;
   const ReleaseSender send_releases_;
   std::function<void(InodeId)> directory_handler_;
+  std::function<void(InodeId)> attribute_handler_;
   std::map<InodeId, Entry> entries_;
   absl::flat_hash_map<Name, InodeId> inode_by_name_;  // Of the leases of level NAME or higher.
   // Least recently used first. A scan of many files evicts no directory.

@@ -239,6 +239,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
   MountState state{.client = **client, .probe = InodeProbe(options.mount_point)};
+  if (options.uses_page_cache) state.pages.enable_file_leases();
   const auto fuse_options = list_fuse_options(options, **client);
   const auto session = create_session(fuse_options, state);
   SEAMFS_RETURN_IF_ERROR(session);

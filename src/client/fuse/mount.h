@@ -14,6 +14,7 @@ struct MountOptions {
   std::vector<std::string> fuse_options;
   std::string metrics_address;     // Empty for no metrics.
   bool waits_for_cluster = false;  // Mounts before a manager answers, and blocks calls until then.
+  bool uses_page_cache = false;    // As PageCache::enable_file_leases().
 };
 
 // Connects, mounts and calls `on_mounted` after the reply to INIT. Serves until the file system is

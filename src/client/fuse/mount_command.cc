@@ -44,6 +44,8 @@ Status apply_option(const std::string& option, MountOptions& output) {
     output.config.client.node_name = value;
   } else if (name == "metrics_address") {
     output.metrics_address = value;
+  } else if (option == "page_cache") {
+    output.uses_page_cache = true;
   } else if (!is_ignored_option(name)) {
     output.fuse_options.push_back(option);
   }
@@ -93,8 +95,9 @@ void add_mount_command(CLI::App& app) {
   command.add_option("--metrics-address", arguments->metrics_address,
                      "Serve Prometheus metrics at HOST:PORT");
   command
-      .add_option("-o", arguments->options,
-                  "cache_mib=N, node_name=NAME, metrics_address=HOST:PORT, ro or a FUSE option")
+      .add_option(
+          "-o", arguments->options,
+          "cache_mib=N, node_name=NAME, metrics_address=HOST:PORT, page_cache, ro or a FUSE option")
       ->delimiter(',')
       ->allow_extra_args(false);
   // mount(8) passes these to its helpers.

@@ -60,6 +60,67 @@ void ExternalLeases::handle_grant(ByteRange piece, const Reply& reply, Callback<
   lease_piece(piece, cache_, std::move(callback));
 }
 
+void ExternalLeases::lease_file(bool may_request, ExternalCache* cache,
+                                Callback<TimePoint> callback) {
+  SEAMFS_CHECK(cache_ == nullptr || cache_ == cache);
+  cache_ = cache;
+  const auto make_retry = [&](bool may_request_again) -> Task {
+    return [this, may_request_again, callback = std::move(callback)]() mutable {
+      lease_file(may_request_again, cache_, std::move(callback));
+    };
+  };
+  if (has_file_lease_) {
+    bool is_renewed = true;
+    TimePoint end_time = TimePoint::max();
+    for (const GroupId group : layout_.list_all_groups()) {
+      is_renewed &= context_.gate.try_pass(group);
+      end_time = std::min(end_time, context_.gate.get_end_time(group));
+    }
+    if (!is_renewed) return context_.gate.wait_for_renewal(make_retry(may_request));
+    return callback(end_time);
+  }
+  if (!may_request) {
+    return callback(make_error(EAGAIN, "inode={} has no file lease", layout_.inode));
+  }
+  if (!revoked_ranges_.empty()) return tasks_after_revoke_.push_back(make_retry(true));
+  if (!file_request_) request_file_lease();
+  file_request_->waiters.push_back(make_retry(false));
+}
+
+// The requests are speculative, so they cause no revoke.
+void ExternalLeases::request_file_lease() {
+  const auto groups = layout_.list_all_groups();
+  file_request_ = FileRequest{.unanswered_count = groups.size()};
+  for (const GroupId group : groups) {
+    auto request = make_lease_request(layout_, group, StridedRange::from_range(kWholeFile));
+    request.mutable_lease()->set_is_shared(true);
+    context_.gate.renew_if_due(group);
+    context_.router.submit(scope_, std::move(request), [this, group](const Result<Reply>& reply) {
+      handle_file_grant(group, reply);
+    });
+  }
+}
+
+void ExternalLeases::handle_file_grant(GroupId group, const Result<Reply>& reply) {
+  const bool is_whole = reply && reply->response->has_lease() &&
+                        leases_.add_lease(group, reply->response->lease(), kFileLeaseStream)
+                            .windows.contains(kWholeFile);
+  file_request_->has_conflict |= !is_whole;
+  if (file_request_->has_conflict) release_stream(kFileLeaseStream);
+  if (--file_request_->unanswered_count > 0) return;
+  has_file_lease_ = !file_request_->has_conflict;
+  if (has_file_lease_) leased_ranges_.insert(kWholeFile);
+  std::vector<Task> waiters = std::move(file_request_->waiters);
+  file_request_.reset();
+  for (Task& waiter : waiters) waiter();
+}
+
+void ExternalLeases::release_stream(StreamId stream) {
+  leases_.release_in_all_groups([stream](GroupId, const LeaseCache::Lease& lease) {
+    return lease.stream == stream ? std::vector{kWholeFile} : std::vector<ByteRange>{};
+  });
+}
+
 void ExternalLeases::invalidate(ByteRange range, Task task) {
   if (!leased_ranges_.overlaps(range)) {
     task();
@@ -70,6 +131,9 @@ void ExternalLeases::invalidate(ByteRange range, Task task) {
 
 void ExternalLeases::revoke(ByteRange range, std::move_only_function<void(Task)> release,
                             Task task) {
+  if (file_request_) file_request_->has_conflict = true;
+  // The rest of a file lease would cost the writer a revoke for each later write.
+  if (has_file_lease_) release_all();
   Task finish = [this, entry = revoked_ranges_.insert(revoked_ranges_.end(), range),
                  task = std::move(task)]() mutable {
     leased_ranges_.erase(*entry);
@@ -84,11 +148,10 @@ void ExternalLeases::revoke(ByteRange range, std::move_only_function<void(Task)>
 
 void ExternalLeases::release_all() {
   grant_count_ = 0;
+  has_file_lease_ = false;
   const auto release = [this](Task finish) {
-    leases_.release_in_all_groups([](GroupId, const LeaseCache::Lease& lease) {
-      return lease.stream == kExternalCacheStream ? std::vector{kWholeFile}
-                                                  : std::vector<ByteRange>{};
-    });
+    release_stream(kExternalCacheStream);
+    release_stream(kFileLeaseStream);
     finish();
   };
   revoke(kWholeFile, release, [] {});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <set>
 
 #include "client/data/cache/external_cache.h"
@@ -21,6 +22,8 @@ class ExternalLeases {
 
   // As DataClient::lease_for_external_cache().
   void lease_piece(ByteRange piece, ExternalCache* cache, Callback<void> callback);
+  // As DataClient::lease_file_for_external_cache().
+  void lease_file(bool may_request, ExternalCache* cache, Callback<TimePoint> callback);
   // Runs `task` once the cache has dropped `range`, possibly at once. The leases stay.
   void invalidate(ByteRange range, Task task);
   // Invalidates `range`, runs `release`, which must release its leases and then run its argument,
@@ -28,6 +31,16 @@ class ExternalLeases {
   void revoke(ByteRange range, std::move_only_function<void(Task)> release, Task task);
 
  private:
+  // The requests for the file lease, one to each group.
+  struct FileRequest {
+    size_t unanswered_count = 0;
+    bool has_conflict = false;
+    std::vector<Task> waiters;
+  };
+
+  void request_file_lease();
+  void handle_file_grant(GroupId group, const Result<Reply>& reply);
+  void release_stream(StreamId stream);
   void handle_grant(ByteRange piece, const Reply& reply, Callback<void> callback);
   void release_all();
   void check_validity();
@@ -41,6 +54,8 @@ class ExternalLeases {
   size_t grant_count_ = 0;           // Since the last release_all().
   std::list<ByteRange> revoked_ranges_;
   std::vector<Task> tasks_after_revoke_;
+  bool has_file_lease_ = false;
+  std::optional<FileRequest> file_request_;
   CallbackScope scope_;
   Timer validity_timer_;
   CallbackScope task_scope_;

@@ -16,6 +16,8 @@ using StreamId = uint64_t;
 inline constexpr StreamId kExternalCacheStream = UINT64_MAX;
 // Marks the tail lease of HoleCache.
 inline constexpr StreamId kTailStream = UINT64_MAX - 1;
+// Marks the file lease of ExternalLeases.
+inline constexpr StreamId kFileLeaseStream = UINT64_MAX - 2;
 
 // The leases that this client holds on one file. Each mirrors the server's record exactly: it
 // changes only by the releases that are also sent.

@@ -26,6 +26,8 @@ class SessionGate {
   // or due.
   bool try_pass(const FileLayout& layout, ByteRange range);
   bool try_pass(GroupId group);
+  // Returns when the group's renewal ends, unless another one is granted.
+  [[nodiscard]] TimePoint get_end_time(GroupId group) { return renewals_[group].end_time; }
   // Requests the group's renewal, if it is due, with the next message to its primary.
   void renew_if_due(GroupId group);
   // try_pass() fails for a group until each hold has been released (L13).

@@ -1,5 +1,7 @@
 #include "client/fuse/kernel/page_cache.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -16,23 +18,92 @@ constexpr Duration kMaxFillTimeout = std::chrono::seconds(2);
 // Lets the caller of a READ use its pages, which it would otherwise request again.
 constexpr Duration kMinPageLifetime = std::chrono::milliseconds(1);
 constexpr int kMaxShortReadCount = 1000;
+// A writer keeps its leases until RELEASE, which the kernel sends after close() has returned.
+constexpr Duration kOpenRetryDelay = std::chrono::milliseconds(50);
+// A revoked file lease is requested again once the file has not changed for so long.
+constexpr Duration kFileLeaseInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
 PageCache::~PageCache() {
+  if (uses_file_leases_) {
+    client_.run_exclusive([](Client& client) { client.set_attribute_handler(nullptr); });
+  }
   Lock lock(mutex_);
   state_changed_.wait(lock, [this] { return thread_count_ == 0; });
 }
 
-Status PageCache::open_file(InodeId inode, bool is_sealed, fuse_file_info& file) {
-  // The page cache writes whole pages, which would overwrite other nodes' bytes (P2).
-  file.direct_io = !is_sealed;
-  file.keep_cache = is_sealed;  // Otherwise the kernel drops all pages.
+void PageCache::enable_file_leases() {
+  uses_file_leases_ = true;
+  client_.run_exclusive([this](Client& client) {
+    client.set_attribute_handler([this](InodeId inode) {
+      const Lock lock(mutex_);
+      invalidate_attributes(inode);
+    });
+  });
+}
+
+Status PageCache::open_file(const KernelInode& inode, bool is_sealed, fuse_file_info& file) {
+  const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
+  // A cached read() sends the same GETATTR as SEEK_END, which fails if the end may be lost.
+  const bool has_known_end = inode.size.get_known_size() < kMaxFileBytes;
+  is_sealed &= has_known_end;
   Lock lock(mutex_);
-  ++files_[inode].handle_count;
-  if (is_sealed) cached_handles_.insert(file.fh);
+  File& state = files_[inode.id];
+  ++state.handle_count;
+  if (is_writable) {
+    ++state.writable_handle_count;
+    writable_handles_.insert(file.fh);
+    invalidate_attributes(inode.id);
+  }
   lock.unlock();
-  return is_sealed ? lease_seal(inode, file.fh) : Status();
+  // The page cache writes whole pages, which would overwrite other nodes' bytes (P2).
+  const bool is_cached =
+      is_sealed || (uses_file_leases_ && !is_writable && has_known_end &&
+                    (file.flags & O_DIRECT) == 0 && lease_file_for_open(inode.id, file.fh));
+  lock.lock();
+  file.direct_io = !is_cached;
+  // Otherwise the kernel drops all pages.
+  file.keep_cache = is_sealed || (is_cached && state.has_only_leased_pages);
+  if (is_cached) cached_handles_.insert(file.fh);
+  lock.unlock();
+  return is_sealed ? lease_seal(inode.id, file.fh) : Status();
+}
+
+bool PageCache::lease_file_for_open(InodeId inode, HandleId handle) {
+  const auto request_lease = [&] {
+    if (const Lock lock(mutex_); files_.at(inode).writable_handle_count > 0) return false;
+    return client_
+        .call(&Client::lease_file_for_external_cache, handle, /*may_request=*/true,
+              static_cast<ExternalCache*>(this))
+        .has_value();
+  };
+  if (request_lease()) return true;
+  std::this_thread::sleep_for(kOpenRetryDelay);
+  return request_lease();
+}
+
+std::optional<TimePoint> PageCache::confirm_file_lease(InodeId inode, HandleId handle) {
+  if (!uses_file_leases_) return std::nullopt;
+  Lock lock(mutex_);
+  const auto entry = files_.find(inode);
+  if (entry == files_.end() || entry->second.writable_handle_count > 0) return std::nullopt;
+  File& file = entry->second;
+  file.may_have_cached_attributes = true;
+  const bool may_request = Clock::now() >= file.next_request_time;
+  if (may_request) file.next_request_time = Clock::now() + kFileLeaseInterval;
+  lock.unlock();
+  const auto end_time = client_.call(&Client::lease_file_for_external_cache, handle, may_request,
+                                     static_cast<ExternalCache*>(this));
+  return end_time ? std::optional(*end_time) : std::nullopt;
+}
+
+// The notification waits for no request, because an open file keeps its inode in the kernel.
+void PageCache::invalidate_attributes(InodeId inode) {
+  const auto entry = files_.find(inode);
+  if (entry != files_.end() && entry->second.may_have_cached_attributes) {
+    notifier_.invalidate_attributes(inode);
+  }
 }
 
 // Without a seal that is confirmed under the lease, the handle's pages get leases of their own.
@@ -69,35 +140,56 @@ bool PageCache::is_cached_handle(HandleId handle) {
   return cached_handles_.contains(handle);
 }
 
-Result<FileAttributes> PageCache::validate_pages(
-    InodeId inode, HandleId handle, absl::FunctionRef<Result<FileAttributes>()> refresh_size) {
+Result<PageCache::LeasedAttributes> PageCache::validate_pages(
+    InodeId inode, HandleId handle,
+    absl::FunctionRef<Result<FileAttributes>(bool is_size_leased)> refresh_size) {
   // The handler of an interrupted request can outlast the last close.
   const auto copy_file = [&] {
     const Lock lock(mutex_);
     const auto entry = files_.find(inode);
     return entry == files_.end() ? File() : entry->second;
   };
+  // Both leases must precede the query.
+  const std::optional<TimePoint> file_lease_end = confirm_file_lease(inode, handle);
+  TimePoint end_time = TimePoint::min();
+  if (file_lease_end) {
+    client_.run_exclusive([&](Client& client) {
+      end_time = std::min(*file_lease_end, client.get_attribute_lease_end(inode));
+    });
+  }
   if (copy_file().has_seal_lease) {
     SEAMFS_RETURN_IF_ERROR(lease_first_byte(handle));  // Waits for a renewal after a pause (L6).
   }
   const File file = copy_file();
-  if (file.has_seal_lease && file.sealed_attributes) return *file.sealed_attributes;
-  auto attributes = refresh_size();
+  if (file.has_seal_lease && file.sealed_attributes && end_time == TimePoint::min()) {
+    return LeasedAttributes{*file.sealed_attributes};
+  }
+  auto attributes = refresh_size(file_lease_end || file.has_seal_lease);
   SEAMFS_RETURN_IF_ERROR(attributes);
   Lock lock(mutex_);
-  if (const auto entry = files_.find(inode); file.has_seal_lease && entry != files_.end() &&
-                                             entry->second.seal_revision == file.seal_revision) {
-    entry->second.sealed_attributes = *attributes;
+  if (const auto entry = files_.find(inode); entry != files_.end()) {
+    File& current = entry->second;
+    if (file.has_seal_lease && current.seal_revision == file.seal_revision) {
+      current.sealed_attributes = *attributes;
+    }
+    const int64_t change_time_ns = attributes->inode.change_time_ns();
+    if (std::exchange(current.change_time_ns, change_time_ns) != change_time_ns) {
+      current.next_request_time = Clock::now() + kFileLeaseInterval;
+    }
   }
   state_changed_.wait(lock, [&] { return !pending_invalidations_.contains(inode); });
-  return attributes;
+  return LeasedAttributes{*std::move(attributes), end_time};
 }
 
 void PageCache::close_file(InodeId inode, HandleId handle) {
   const Lock lock(mutex_);
   cached_handles_.erase(handle);
   File& file = files_.at(inode);
+  file.writable_handle_count -= writable_handles_.erase(handle);
   if (--file.handle_count > 0) return;
+  invalidate_attributes(inode);
+  file.may_have_cached_attributes = false;
+  file.has_only_leased_pages = false;
   file.has_seal_lease = false;
   if (file.seal_revision == 0) files_.erase(inode);
 }
@@ -114,6 +206,9 @@ Result<ReadResult> PageCache::read_pages(Request& request, KernelInode& inode, H
     const auto file = files_.find(inode.id);
     const uint64_t leased_end =
         file != files_.end() && file->second.has_seal_lease ? range.end : range.begin;
+    if (file != files_.end() && file->second.handle_count > 0) {
+      file->second.has_only_leased_pages = true;
+    }
     fill->leased_end = leased_end;
     fill->timeout = std::clamp(2 * fill->timeout, kMinFillTimeout, kMaxFillTimeout);
     fill->is_outdated = false;
@@ -169,6 +264,7 @@ void PageCache::handle_grant(InodeId inode, ByteRange piece) {
 
 void PageCache::invalidate(InodeId inode, ByteRange range, Task task) {
   const Lock lock(mutex_);
+  invalidate_attributes(inode);
   if (const auto entry = files_.find(inode); entry != files_.end()) {
     File& file = entry->second;
     ++file.invalidation_count;

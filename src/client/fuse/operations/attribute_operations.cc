@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include "client/api/batch_read.h"
 #include "client/api/open_path.h"
 #include "client/api/posix_types.h"
 #include "client/fuse/caller.h"
@@ -11,13 +12,19 @@
 namespace seamfs {
 namespace {
 
-// The kernel caches no attributes. It could not drop them when the leases of a stopped mount run
-// out, and the size of a regular file changes without a revoke (P4).
-int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes) {
+constexpr Duration kAttributeTimeout = std::chrono::milliseconds(250);
+
+// The kernel caches attributes only under a file lease, and never beyond `lease_end`, because a
+// stopped mount sends no notification. Otherwise a size changes without a revoke (P4).
+int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes,
+                    TimePoint lease_end) {
   inode.modification_time_ns = attributes.inode.modification_time_ns();
   inode.set_last_attributes(attributes.inode);
   const struct stat result = make_stat(attributes);
-  return fuse_reply_attr(request, &result, /*attr_timeout=*/0);
+  // The kernel counts the timeout from when it applies the reply.
+  const bool is_cached = std::chrono::steady_clock::now() + 2 * kAttributeTimeout < lease_end;
+  const std::chrono::duration<double> timeout = is_cached ? kAttributeTimeout : Duration::zero();
+  return fuse_reply_attr(request, &result, timeout.count());
 }
 
 // Returns the attributes of a removed inode, other than a regular file, that a process still uses.
@@ -29,12 +36,43 @@ Result<FileAttributes> get_removed_attributes(const KernelInode& inode) {
   return FileAttributes{*std::move(attributes), size, size};
 }
 
+// Returns the offset at which the caller's read ends, or kMaxFileBytes if that is not visible.
+uint64_t find_read_end(pid_t thread_id, InodeId inode, const std::optional<SystemCall>& call) {
+  if (!call || (call->number != SYS_read && call->number != SYS_pread64)) return kMaxFileBytes;
+  const auto descriptor = read_descriptor(thread_id, static_cast<int>(call->arguments[0]));
+  if (!descriptor || descriptor->inode != inode) return kMaxFileBytes;
+  const uint64_t offset = call->number == SYS_read ? descriptor->position : call->arguments[3];
+  return get_read_range(offset, call->arguments[2]).end;
+}
+
 // A read() sends the same request as SEEK_END, but holds no inode lock.
-Result<FileAttributes> validate_pages(Request& request, KernelInode& inode, HandleId handle) {
+Result<FileAttributes> refresh_size_for_read(Request& request, InodeId inode, HandleId handle,
+                                             bool is_size_leased) {
+  const auto call = read_system_call(request.caller.pid, true);
+  const bool is_seek = call && call->number == SYS_lseek;
+  auto attributes = refresh_size(request, inode, is_seek);
+  if (!attributes || is_seek || is_size_leased) return attributes;
+  // The kernel ends the read at the size, which omits the unsaved writes of many writers (L16). A
+  // coherent listing saves those that the read must see (P6).
+  const ByteRange tail{attributes->size, find_read_end(request.caller.pid, inode, call)};
+  if (tail.begin >= tail.end) return attributes;
+  const auto listing = request.mount.client.call(&Client::list_written_ranges, handle, tail, true);
+  SEAMFS_RETURN_IF_ERROR(listing);
+  const bool is_hole = listing->entries.empty() && listing->listed_end >= tail.end;
+  return is_hole ? attributes : refresh_size(request, inode, /*may_have_inode_lock=*/false);
+}
+
+Result<PageCache::LeasedAttributes> query_attributes(Request& request, InodeId inode,
+                                                     const fuse_file_info* file) {
+  PageCache& pages = request.mount.pages;
+  if (file == nullptr || !pages.is_cached_handle(file->fh)) {
+    auto attributes = refresh_size(request, inode);
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    return PageCache::LeasedAttributes{*std::move(attributes)};
+  }
   request.mount.device.finish_request();  // The refresh may wait for later locked requests.
-  return request.mount.pages.validate_pages(inode.id, handle, [&] {
-    const auto call = read_system_call(request.caller.pid, true);
-    return refresh_size(request, inode.id, call && call->number == SYS_lseek);
+  return pages.validate_pages(inode, file->fh, [&](bool is_size_leased) {
+    return refresh_size_for_read(request, inode, file->fh, is_size_leased);
   });
 }
 
@@ -54,11 +92,11 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
     return {};
   }
   finish_directory_move(request);
-  PageCache& pages = request.mount.pages;
   const auto kernel_inode = request.mount.inodes.get_inode(inode);
-  auto attributes = file != nullptr && pages.is_cached_handle(file->fh)
-                        ? validate_pages(request, *kernel_inode, file->fh)
-                        : refresh_size(request, inode);
+  auto leased = query_attributes(request, inode, file);
+  const TimePoint lease_end = leased ? leased->end_time : TimePoint::min();
+  auto attributes = leased ? Result<FileAttributes>(std::move(leased->attributes))
+                           : std::unexpected(leased.error());
   if (!attributes && attributes.error().code == ESTALE) {
     attributes = get_removed_attributes(*kernel_inode);
   }
@@ -70,7 +108,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
   }
   if (S_ISDIR(attributes->inode.mode()) && attributes->inode.link_count() != 0)
     refresh_parent(request.mount, *kernel_inode, attributes->inode);
-  request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes));
+  request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes), lease_end);
   return {};
 }
 
@@ -171,7 +209,7 @@ Status change_removed_inode(Request& request, KernelInode& inode,
     removed.set_modification_time_ns(changes.modification_time_ns());
   }
   removed.set_change_time_ns(convert_to_nanoseconds({.tv_nsec = UTIME_NOW}));
-  request.reply(send_attributes, std::ref(inode), std::cref(*attributes));
+  request.reply(send_attributes, std::ref(inode), std::cref(*attributes), TimePoint::min());
   return {};
 }
 
@@ -209,7 +247,7 @@ Status change_attributes(Request& request, const std::shared_ptr<KernelInode>& k
     attributes->size = size;
     request.reply([&](fuse_req_t fuse_request) {
       kernel_inode->size.record_setattr_reply(request.origin, size);
-      return send_attributes(fuse_request, *kernel_inode, *attributes);
+      return send_attributes(fuse_request, *kernel_inode, *attributes, TimePoint::min());
     });
   };
   if (S_ISREG(attributes->inode.mode())) {

@@ -56,9 +56,7 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
   if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
   record_opening_process(request, inode, handle);
   file->fh = handle;
-  // A cached read() sends the same GETATTR as SEEK_END, which fails if the end may be lost.
-  const bool has_known_end = mount.inodes.get_inode(inode)->size.get_known_size() < kMaxFileBytes;
-  Status status = mount.pages.open_file(inode, is_sealed && has_known_end, *file);
+  Status status = mount.pages.open_file(*mount.inodes.get_inode(inode), is_sealed, *file);
   if (!status || !send_reply()) std::ignore = close_handle(mount, inode, handle);
   return status;
 }

@@ -1,0 +1,134 @@
+"""Mounts with `-o page_cache`, which read files through the kernel's cache under file leases."""
+
+import contextlib
+import errno
+import mmap
+import os
+import random
+import stat
+
+import numpy as np
+import pytest
+import seamfs
+from local_cluster import RECORD_SIZE, expect_errno, wait_until
+
+CONTENT = random.randbytes(3 * RECORD_SIZE)
+
+
+@pytest.fixture(scope="module")
+def cached_mount(cluster):
+    return cluster.mount("-o", "page_cache")
+
+
+@pytest.fixture
+def paths(cached_mount, mounts, unique_name):
+    """A file with CONTENT, on the mount with the option and on another one."""
+    (mounts[0] / unique_name).write_bytes(CONTENT)
+    return cached_mount / unique_name, mounts[0] / unique_name
+
+
+def map_file(file):
+    return mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED, mmap.PROT_READ)
+
+
+def open_cached_file(path):
+    """Waits until the last writer's leases are released, and reads the file into the cache."""
+
+    def try_open():
+        file = path.open("rb", 0)
+        try:
+            map_file(file).close()
+        except OSError as error:
+            assert error.errno == errno.ENODEV
+            file.close()
+            return None
+        return file
+
+    file = wait_until(try_open)
+    read_file(file)
+    return file
+
+
+def read_file(file):
+    return os.pread(file.fileno(), 100 * RECORD_SIZE, 0)
+
+
+def write_at(path, offset, data):
+    with path.open("r+b", 0) as file:
+        os.pwrite(file.fileno(), data, offset)
+
+
+def test_numpy_maps_an_unsealed_file_and_sees_later_writes(paths):
+    local, remote = paths
+    expected = np.arange(100_000)
+    with remote.open("wb") as file:
+        np.save(file, expected)
+    with open_cached_file(local):
+        array = np.load(local, mmap_mode="r")
+    assert np.array_equal(array, expected)
+    write_at(remote, array.offset, np.int64(-1).tobytes())
+    assert array[0] == -1
+
+
+def test_writable_descriptor_has_no_shared_mapping(paths):
+    with open_cached_file(paths[0]), paths[0].open("r+b", 0) as file, expect_errno(errno.ENODEV):
+        mmap.mmap(file.fileno(), 0)
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("change", ["overwrite", "growth", "truncate", "fallocate"])
+def test_read_sees_a_change_at_once(paths, tmp_path, change, writer_index):
+    model = tmp_path / "model"
+    model.write_bytes(CONTENT)
+    for _ in range(5):
+        size, data = model.stat().st_size, random.randbytes(100)
+        offset = random.randrange(size // 2, size)
+        with open_cached_file(paths[0]) as reader, contextlib.ExitStack() as stack:
+            for path in (model, paths[writer_index]):
+                writer = stack.enter_context(path.open("r+b", 0)).fileno()
+                read_file(reader)
+                if change == "truncate":
+                    os.ftruncate(writer, offset)
+                elif change == "fallocate":
+                    os.posix_fallocate(writer, size, 100)
+                else:
+                    os.pwrite(writer, data, offset if change == "overwrite" else size + 5000)
+            assert read_file(reader) == model.read_bytes()
+
+
+def test_fstat_sees_changed_attributes_at_once(paths):
+    local, remote = paths
+    with open_cached_file(local) as reader:
+        remote.chmod(0o600)
+        assert stat.S_IMODE(os.fstat(reader.fileno()).st_mode) == 0o600
+    with open_cached_file(local) as reader:
+        remote.unlink()
+        assert os.fstat(reader.fileno()).st_nlink == 0
+
+
+def test_file_with_a_writer_bypasses_the_cache(cluster, paths, unique_name):
+    with seamfs.Client(cluster.client_file) as client, client.open(unique_name, "r+") as writer:
+        writer.hint_writes(0, 100, RECORD_SIZE, 100)
+        writer.pwrite(b"w" * 100, 0)
+        with paths[0].open("rb", 0) as reader:
+            assert read_file(reader) == b"w" * 100 + CONTENT[100:]
+            with expect_errno(errno.ENODEV):
+                map_file(reader)
+        assert client.get_statistics()["revokes"] == 0
+
+
+def test_read_sees_unsaved_growth_by_many_writers(cluster, paths, unique_name):
+    """A size query has at most three writers flush."""
+    writer_count, row_count, length = 5, 10, 100
+    with open_cached_file(paths[0]) as reader, contextlib.ExitStack() as stack:
+        writers = []
+        for index in range(writer_count):
+            client = stack.enter_context(seamfs.Client(cluster.client_file))
+            writers.append(stack.enter_context(client.open(unique_name, "r+")))
+            writers[-1].pwrite(CONTENT[index : index + 1], index)  # Ends the file lease.
+            offset = len(CONTENT) + index * length
+            writers[-1].hint_writes(offset, length, writer_count * length, 10_000)
+        for index in range(writer_count * row_count):
+            data, offset = random.randbytes(length), len(CONTENT) + index * length
+            writers[index % writer_count].pwrite(data, offset)
+            assert os.pread(reader.fileno(), length, offset) == data
