@@ -10,6 +10,7 @@ import posixpath
 import shutil
 import stat
 import threading
+from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec import AbstractFileSystem, register_implementation
@@ -167,8 +168,7 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if maxdepth is not None:
             raise NotImplementedError(f"rm() does not support {maxdepth=}")
         for pattern in self._strip_protocol(path if isinstance(path, list) else [path]):
-            is_pattern = glob.has_magic(pattern) and not self.exists(pattern)
-            for match in reversed(self.glob(pattern)) if is_pattern else [pattern]:
+            for match in reversed(self.glob(pattern)) if self._is_pattern(pattern) else [pattern]:
                 self._remove_entry(match, recursive)
 
     def _remove_entry(self, path: str, is_recursive: bool) -> None:
@@ -179,14 +179,58 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 self._remove_entry(entry_path, is_recursive)
             self.rmdir(path)
 
-    def mv(self, path1: Any, path2: Any, **options: Any) -> None:
-        """Renames atomically, unless `path1` is a pattern or a list, or `path2` a directory."""
-        is_single = isinstance(path1, str) and isinstance(path2, str) and self.exists(path1)
-        if not is_single or path2.endswith("/") or self.isdir(path2):
-            super().mv(path1, path2, **options)
-            return
-        self.makedirs(self._parent(path2), exist_ok=True)
-        self.client.rename(self._strip_protocol(path1), self._strip_protocol(path2))
+    def mv(
+        self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any
+    ) -> None:
+        """Renames each source atomically, a directory with its contents.
+
+        The base class copies and then removes, and can remove what it has not copied.
+        """
+        if maxdepth is not None:
+            raise NotImplementedError(f"mv() does not support {maxdepth=}")
+        renames = self._plan_renames(path1, path2)
+        if len({destination for _, destination in renames}) < len(renames):
+            raise ValueError(f"several sources of {path1!r} have the same destination")
+        for source, destination in renames:
+            self.makedirs(self._parent(destination), exist_ok=True)
+            self.client.rename(source, destination)
+
+    def _plan_renames(self, path1: Any, path2: Any) -> list[tuple[str, str]]:
+        sources, target = self._strip_protocol(path1), self._strip_protocol(path2)
+        if isinstance(path2, list):
+            return list(zip(sources, target, strict=True))
+        if isinstance(path1, list):
+            return [(path, posixpath.join(target, posixpath.basename(path))) for path in sources]
+        is_into_directory = stringify_path(path2).endswith("/") or self.isdir(target)
+        if self._is_pattern(sources):
+            # "a/**" can match "a". The rename of a directory includes the matches below it.
+            matches = {path for path in self.glob(sources) if not sources.startswith(f"{path}/")}
+            paths = sorted(
+                path
+                for path in matches
+                if matches.isdisjoint(map(str, PurePosixPath(path).parents))
+            )
+            if not paths:
+                raise FileNotFoundError(errno.ENOENT, "no path matches", sources)
+        elif stringify_path(path1).endswith("/") and self.isdir(target):
+            paths = self.ls(sources)  # In fsspec, the slash selects a directory's entries.
+        else:
+            paths = [sources]
+        if len(paths) == 1 and not is_into_directory:
+            return [(paths[0], target)]
+        root = posixpath.commonpath([self._parent(path) for path in paths] or ["/"])
+        return [(path, posixpath.join(target, posixpath.relpath(path, root))) for path in paths]
+
+    def _is_pattern(self, path: str) -> bool:
+        return glob.has_magic(path) and not self.exists(path)
+
+    def cat_file(
+        self, path: str, start: int | None = None, end: int | None = None, **_: Any
+    ) -> bytes:
+        """Returns the slice `start:end`. The base class reads to the end if `end` < `start`."""
+        with self._open_file(path, "r") as file:
+            start, end, _step = slice(start, end).indices(file.stat().st_size)
+            return file.pread(max(end - start, 0), start)
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         if self.isdir(path1):

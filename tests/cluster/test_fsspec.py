@@ -83,6 +83,44 @@ def test_lists_copies_and_moves(file_system, root):
     }
 
 
+@pytest.mark.parametrize(
+    ("source", "destination", "expected_paths"),
+    [
+        ("a/l[1]", "d/", ["d/l[1]", "a/l1", "a/b/l1"]),
+        ("a/l?", "d", ["a/l[1]", "d/l1", "a/b/l1"]),
+        ("a/l*", "new", ["new/l[1]", "new/l1", "a/b/l1"]),
+        ("a/**", "new", ["new/l[1]", "new/l1", "new/b/l1"]),
+        ("a", "d", ["d/a/l[1]", "d/a/l1", "d/a/b/l1"]),
+        ("a/", "d", ["d/l[1]", "d/l1", "d/b/l1"]),
+        ("a", "a/b", OSError),
+        ("a", "a/", OSError),
+        ("a/absent*", "d", FileNotFoundError),
+        (["a/l1", "a/b/l1"], "d", ValueError),
+    ],
+)
+def test_move_keeps_every_file(file_system, root, source, destination, expected_paths):
+    paths = ["a/l[1]", "a/l1", "a/b/l1"]
+    file_system.makedirs(f"{root}/d")
+    for path in paths:
+        file_system.pipe_file(f"{root}/{path}", path.encode())
+    is_list = isinstance(source, list)
+    source = [f"{root}/{path}" for path in source] if is_list else f"{root}/{source}"
+    if isinstance(expected_paths, list):
+        file_system.mv(source, f"{root}/{destination}", recursive=True)
+    else:
+        with pytest.raises(expected_paths):
+            file_system.mv(source, f"{root}/{destination}", recursive=True)
+        expected_paths = paths
+    contents = {file_system.cat_file(path).decode(): path for path in file_system.find(root)}
+    assert [contents.get(path) for path in paths] == [f"{root}/{path}" for path in expected_paths]
+
+
+def test_cat_file_returns_a_slice(file_system, root):
+    file_system.pipe_file(f"{root}/file", b"0123456789")
+    for start, end in [(None, None), (2, 5), (5, 2), (-3, None), (None, -3), (8, 30), (20, 30)]:
+        assert file_system.cat_file(f"{root}/file", start, end) == b"0123456789"[start:end]
+
+
 def test_removal_spares_the_targets_of_links(file_system, directories, root):
     file_system.pipe({f"{root}/kept/file": b"1", f"{root}/removed/[a]": b"2"})
     (directories[0] / "link").symlink_to("kept")
