@@ -843,7 +843,24 @@ def test_follower_copies_the_attributes_of_a_changing_file(source, restored):
     assert describe_tree(restored) == describe_tree(source)
 
 
-def test_invalid_arguments(tmp_path):
+def test_verify_fails_without_the_manifests_of_the_top_directory(tmp_path):
+    tree, copy = tmp_path / "tree", tmp_path / "copy"
+    (tree / "logs").mkdir(parents=True)
+    (tree / "logs" / "log").write_bytes(b"log")
+    (tree / "line").write_bytes(b"line")
+    run_copy(tree, copy)
+    (copy / "foreign").mkdir()
+    (copy / "foreign" / "file").write_bytes(b"foreign")
+    assert "skipped, no manifest" in run_seamfs("verify", copy).stdout
+    shutil.rmtree(copy / "foreign")
+
+    shutil.rmtree(copy / ".seamfs-copy")  # As after `cp -r copy/* elsewhere`.
+    (copy / "line").write_bytes(b"edit")
+    expect_failure('line": ERROR', "verify", copy, exit_status=2)
+
+
+def test_invalid_arguments(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     tree = tmp_path / "tree"
     tree.mkdir()
     os.mkfifo(tree / "pipe")
@@ -854,6 +871,8 @@ def test_invalid_arguments(tmp_path):
         ("does not exist", "copy", tmp_path / "absent", copy),
         ("absent.toml", "copy", tree, f"{tmp_path}/absent.toml:/copy"),
         ("is not CLUSTER_FILE:PATH", "copy", tree, "gs://bucket/key"),
+        ("is not CLUSTER_FILE:PATH", "copy", tree, "user@shore:/surveys"),
+        ("is not CLUSTER_FILE:PATH", "copy", tree, "s3:/bucket/key"),
         ("INDEX/COUNT", "copy", tree, copy, "--shard", "2/2"),
         ("is not a time", "copy", tree, copy, "--undo-since", "yesterday"),
         ("has no manifest", "verify", tree),

@@ -53,6 +53,9 @@ Status verify_attributes(const Location& location, const Attributes& expected) {
   return {};
 }
 
+// What the manifests of the enclosing directories state about an entry.
+enum class Membership { kUnknown, kRecorded, kForeign };
+
 // Walks a copy, and reports each entry that has a manifest.
 class TreeVerifier {
  public:
@@ -65,9 +68,9 @@ class TreeVerifier {
     if (!*attributes) return make_error(ENOENT, "{} does not exist", root.quote());
     {
       const std::jthread output = start_progress_output(context_.progress);
-      verify_entry(root, **attributes, /*is_recorded=*/false);
+      verify_entry(root, **attributes, Membership::kUnknown);
     }
-    if (manifest_count_ == 0 && mismatch_count_ == 0) {
+    if (manifest_count_ == 0 && mismatch_count_ == missing_manifest_count_) {
       return make_error(ENOENT, "{} has no manifest of `seamfs copy`", root.quote());
     }
     if (arguments_.is_json) {
@@ -80,24 +83,27 @@ class TreeVerifier {
   }
 
  private:
-  // `is_recorded` is true if the manifest of its directory names the entry.
-  void verify_entry(const Location& location, const Attributes& attributes, bool is_recorded) {
+  void verify_entry(const Location& location, const Attributes& attributes, Membership membership) {
     Status status;
-    if (S_ISDIR(attributes.mode)) status = verify_directory(location, is_recorded);
-    if (S_ISREG(attributes.mode)) status = verify_file(location, is_recorded);
+    if (S_ISDIR(attributes.mode)) status = verify_directory(location, membership);
+    if (S_ISREG(attributes.mode)) status = verify_file(location, membership);
     if (!attributes.has_contents()) status = verify_node(location, attributes);
     if (status) return;
     report(location, {{"error", status.error().message}}, false,
            "ERROR: " + escape_message(status.error().message));
   }
 
-  Status verify_directory(const Location& directory, bool is_recorded) {
+  Status verify_directory(const Location& directory, Membership membership) {
     const auto listing = list_entries(directory, /*uses_manifests=*/true);
     SEAMFS_RETURN_IF_ERROR(listing);
-    if (is_recorded && !listing->has_manifest) return make_missing_manifest_error();
+    if (membership == Membership::kRecorded && !listing->has_manifest) {
+      return make_missing_manifest_error();
+    }
     manifest_count_ += listing->has_manifest ? 1 : 0;
     for (const auto& [name, attributes] : listing->entries) {
-      verify_entry(directory.get_child(name), attributes, listing->recorded_names.contains(name));
+      const Membership unrecorded = listing->has_manifest ? Membership::kForeign : membership;
+      verify_entry(directory.get_child(name), attributes,
+                   listing->recorded_names.contains(name) ? Membership::kRecorded : unrecorded);
     }
     return listing->is_owned_by_copy ? verify_attributes(directory, listing->attributes) : Status{};
   }
@@ -116,13 +122,15 @@ class TreeVerifier {
                       attributes.mode, attributes.device_number);
   }
 
-  Status verify_file(const Location& file, bool is_recorded) {
+  Status verify_file(const Location& file, Membership membership) {
     const auto original = resolve_link_copy(file);
     SEAMFS_RETURN_IF_ERROR(original);
     const auto manifest = ManifestDirectory(*original).load_manifest();
     SEAMFS_RETURN_IF_ERROR(manifest);
     if (!*manifest) {
-      if (is_recorded) return make_missing_manifest_error();
+      ++missing_manifest_count_;
+      // Without its directory's manifest, the file may be a copy that has lost its own.
+      if (membership != Membership::kForeign) return make_missing_manifest_error();
       if (!arguments_.is_json) fmt::print("{}: skipped, no manifest\n", file.quote());
       return {};
     }
@@ -192,6 +200,7 @@ class TreeVerifier {
   Context context_;
   Json files_ = Json::array();
   uint64_t manifest_count_ = 0;
+  uint64_t missing_manifest_count_ = 0;  // Of regular files.
   uint64_t mismatch_count_ = 0;
 };
 

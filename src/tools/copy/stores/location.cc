@@ -49,8 +49,11 @@ Result<LocationName> LocationName::parse(const std::string& text) {
     name.kind = Kind::kCluster;
     name.store_name = fs::absolute(text.substr(0, index), error).lexically_normal();
     name.path = text.substr(index + 1);
-  } else if (text.contains("://")) {
-    return make_error(EINVAL, "{} is not CLUSTER_FILE:PATH, a local path or s3://BUCKET/KEY",
+  } else if (text.contains("://") || text.find(':') < text.find('/')) {
+    // As a local path, HOST:PATH or s3:/BUCKET would put the second copy on this machine.
+    return make_error(EINVAL,
+                      "{} is not CLUSTER_FILE:PATH, a local path or s3://BUCKET/KEY; start a local "
+                      "path that has a colon with ./",
                       quote_bytes(text));
   } else {
     name.path = fs::weakly_canonical(fs::absolute(text), error);
