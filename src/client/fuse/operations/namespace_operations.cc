@@ -159,6 +159,14 @@ Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
   return {};
 }
 
+// The kernel sends "." and ".." only to decode a file handle, which holds an inode number (M4).
+Result<wire::Inode> look_up_file_handle(BlockingClient& client, InodeId id, bool is_parent) {
+  auto inode = client.call(&Client::get_inode, id);
+  SEAMFS_RETURN_IF_ERROR(inode);
+  if (inode->link_count() == 0) return make_error(ENOENT, "inode={} was deleted", id);
+  return is_parent ? client.call(&Client::get_inode, inode->parent()) : inode;
+}
+
 // The kernel sends GETATTR before it shows a size or opens a file, so this asks no server.
 Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   BlockingClient& client = request.mount.client;
@@ -168,8 +176,13 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
     request.reply(fuse_reply_entry, &entry);
     return {};
   }
-  const auto inode = probe_name ? client.call(&Client::get_inode, probe_name->inode)
-                                : look_up_entry(request, {parent, name});
+  const bool is_parent = std::string_view(name) == "..";
+  const bool is_file_handle = is_parent || std::string_view(name) == ".";
+  const auto inode = [&] {
+    if (is_file_handle) return look_up_file_handle(client, parent, is_parent);
+    return probe_name ? client.call(&Client::get_inode, probe_name->inode)
+                      : look_up_entry(request, {parent, name});
+  }();
   SEAMFS_RETURN_IF_ERROR(inode);
   SizePublisher& sizes = request.mount.sizes;
   const auto kernel_inode = request.mount.inodes.get_inode(inode->id());
@@ -182,7 +195,9 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
       sizes.raise_size(*kernel_inode);
   }
   fuse_entry_param entry = register_entry(request.mount, {*inode, inode->symlink_target().size()});
-  if (S_ISDIR(inode->mode())) record_directory_entry(request, inode->id(), {parent, name});
+  if (S_ISDIR(inode->mode()) && !is_file_handle) {
+    record_directory_entry(request, inode->id(), {parent, name});
+  }
   if (S_ISREG(inode->mode())) {
     const auto registered = request.mount.inodes.get_inode(inode->id());
     entry.attr.st_size = static_cast<off_t>(
