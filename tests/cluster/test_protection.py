@@ -159,6 +159,10 @@ def test_error_for_missing_file_names_its_path(cluster, client):
     assert 'absent/line": no such file' in result.stderr
 
 
+def test_error_for_sealing_a_directory_names_its_path(cluster):
+    assert '"/" is a directory' in run_seamfs("seal", cluster.client_file, "/", check=False).stderr
+
+
 def test_seal_check_fails_if_the_file_grows(cluster, client, unique_name):
     def write_record_pairs(file, stop_event):
         """Leaves a hole between the two writes of each pair."""

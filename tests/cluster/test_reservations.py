@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, get_free_bytes
+from local_cluster import RECORD_SIZE, get_free_bytes, run_seamfs
 
 MIB = 1 << 20
 
@@ -69,3 +69,16 @@ def test_concurrent_appends_are_whole_and_take_no_reserved_space(private_cluster
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(append_record, map(str, range(8))))
     assert save_batches(cluster, "survey", survey_bytes, 32 * RECORD_SIZE)
+
+
+@pytest.mark.loads_library
+def test_status_counts_in_the_singular(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3)
+    cluster.wait_until_healthy()
+    with seamfs.Client(cluster.client_file) as client:
+        client.open("line", "x").close()
+        client.reserve("line", MIB)
+        text = run_seamfs("status", cluster.client_file, check=False).stdout
+    assert "; 1 client;" in text
+    assert "reserved for 1 file," in text

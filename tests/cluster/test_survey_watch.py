@@ -162,6 +162,19 @@ def test_interrupted_watch_exits_with_the_status_of_its_last_report(cluster, uni
         assert watch.wait() == (2 if report["needs_attention"] else 0)
 
 
+def test_watch_reports_the_deletion_of_its_file(cluster, unique_name):
+    create_survey(cluster, unique_name)
+    command = [SEAMFS, "survey", "watch", cluster.client_file, unique_name, "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as watch:
+        try:
+            assert b"deleted" not in watch.stdout.readline()
+            with seamfs.Client(cluster.client_file) as client:
+                client.unlink(unique_name)
+            wait_until(lambda: b"has been deleted" in watch.stdout.readline())
+        finally:
+            watch.terminate()
+
+
 @contextlib.contextmanager
 def run_prometheus(cluster, directory):
     """Yields a function that returns the `data` of an API call."""

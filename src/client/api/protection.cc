@@ -1,6 +1,7 @@
 #include "client/api/protection.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "client/api/lost_stripes.h"
@@ -66,6 +67,9 @@ Status send_for_owned_path(BlockingClient& client, std::string_view path,
   // The manager requires the admin certificate for the opposite.
   if (request.set_protection().is_protected() || request.set_protection().is_sealed()) {
     SEAMFS_RETURN_IF_ERROR(check_ownership(*file->inode));
+  }
+  if (request.set_protection().is_sealed() && S_ISDIR(file->inode->mode())) {
+    return make_error(EISDIR, "{} is a directory; seal each of its files", quote_bytes(path));
   }
   request.set_inode(file->inode->id());
   return send_request(client, std::move(request));

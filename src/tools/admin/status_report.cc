@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "shared/common/escape.h"
+#include "shared/common/format_count.h"
 #include "shared/metrics/exporter.h"
 #include "tools/admin/health.h"
 #include "tools/admin/message_groups.h"
@@ -49,10 +50,11 @@ std::string format_affected_files(const wire::ClusterStatus& status, bool shows_
 std::string format_summary(const wire::ClusterStatus& status, const Health& health,
                            bool shows_all = false) {
   std::string text = fmt::format(
-      "{}: {} of {} groups fully replicated, {} moving; {} clients; manager-{} leads\n",
+      "{}: {} of {} groups fully replicated, {} moving; {}; manager-{} leads\n",
       !health.needs_attention() ? "Healthy" : (health.is_serving ? "Degraded" : "Unavailable"),
       health.group_count - health.degraded_group_count, health.group_count,
-      health.moving_group_count, status.manager_statistics().sessions(), status.leader_index());
+      health.moving_group_count, format_count(status.manager_statistics().sessions(), "client"),
+      status.leader_index());
   shows_all |=
       health.problems.size() + health.warnings.size() + health.notes.size() <= kMaxMessageCount;
   size_t line_count = 0;

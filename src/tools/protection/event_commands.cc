@@ -4,6 +4,7 @@
 
 #include "client/api/protection.h"
 #include "shared/common/escape.h"
+#include "shared/common/format_count.h"
 #include "shared/protocol/audit_text.h"
 #include "tools/command/json_output.h"
 #include "tools/protection/commands.h"
@@ -105,7 +106,7 @@ Status purge_files(BlockingClient& client, const Arguments& arguments) {
     Status status = purge_file(client, event.id());
     if (!status && status.error().code != ENOENT) return status;  // It may have just expired.
   }
-  fmt::print("Purged {} files.\n", events->size());
+  fmt::print("Purged {}.\n", format_count(events->size(), "file"));
   return {};
 }
 

@@ -29,6 +29,7 @@ Result<IndexSample> IndexSampler::take_sample(const std::set<uint64_t>& tail_slo
   sample_.size = attributes->size;
   sample_.saved_bytes = std::min(attributes->stored_bytes, attributes->size);
   sample_.is_sealed = attributes->inode.is_sealed();
+  sample_.is_deleted = attributes->inode.link_count() == 0;
   sample_.has_accepted_loss = attributes->has_accepted_loss;
   SEAMFS_RETURN_IF_ERROR(update_tails(tail_slots));
   if (sample_.saved_header_bytes < layout_.header_bytes) {

@@ -22,6 +22,7 @@ struct IndexSample {
   uint64_t saved_bytes = 0;
   uint64_t saved_header_bytes = 0;
   bool is_sealed = false;
+  bool is_deleted = false;
   bool has_accepted_loss = false;
   std::string map;
   uint64_t records_per_cell = 1;

@@ -129,6 +129,9 @@ void assess_file(WatchReport& report) {
     report.problems.clear();
     report.slots = {.finished_count = report.layout.writer_count};
   }
+  if (sample.is_deleted) {
+    report.problems.emplace_back("The file has been deleted or replaced. See `seamfs trash list`.");
+  }
   if (sample.has_accepted_loss) report.problems.emplace_back(kAcceptedLossNotice);
   if (!report.is_idle() && !sample.is_sealed) return;
   const uint64_t missing_bytes = std::max(sample.size - sample.saved_bytes,

@@ -78,8 +78,9 @@ class Watcher {
     }
     if (const Duration age = Clock::now() - report_.sample.time;
         !requires_answers && age > kMaxSampleAge) {
-      report_.problems.push_back(
-          fmt::format("The servers have not answered for {} s. Run `seamfs status`.", age / 1s));
+      report_.problems.push_back(fmt::format(
+          "The progress is {} s old: a server or a writer does not answer. Run `seamfs status`.",
+          age / 1s));
     }
     report_.bytes_per_second = compute_rate(kRateWindow);
     report_.mean_bytes_per_second = compute_rate(kMeanRateWindow);

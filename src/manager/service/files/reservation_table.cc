@@ -9,6 +9,7 @@
 #include "manager/service/storage/keys.h"
 #include "shared/common/arithmetic.h"
 #include "shared/common/escape.h"
+#include "shared/common/format_count.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -345,11 +346,11 @@ FileCapacity ReservationTable::compute_unreserved_capacity() const {
 void ReservationTable::fill_status(wire::ClusterStatus& status) const {
   if (reservations_.empty()) return;
   const uint64_t unwritten_bytes = count_unwritten_bytes();
-  status.add_notes(
-      fmt::format("{:.2f} GB are reserved for {} files, and {:.2f} GB are free for others: `seamfs "
-                  "reservations` lists them",
-                  static_cast<double>(unwritten_bytes) / 1e9, reservations_.size(),
-                  static_cast<double>(compute_unreserved_capacity().free_bytes) / 1e9));
+  status.add_notes(fmt::format(
+      "{:.2f} GB are reserved for {}, and {:.2f} GB are free for others: `seamfs "
+      "reservations` lists them",
+      static_cast<double>(unwritten_bytes) / 1e9, format_count(reservations_.size(), "file"),
+      static_cast<double>(compute_unreserved_capacity().free_bytes) / 1e9));
   const SpaceTable space = servers_.make_space_table();
   const FileCapacity capacity = compute_capacity_with_trash(space);
   // The margins of the disks cover a smaller shortage, as from a late measurement.
