@@ -135,6 +135,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Making 100,000 seeds pass in each mode](measurements/seed-sweeps.md)
 - [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
 - [The survey's speed against the baseline](measurements/survey-speed.md)
+- [Which tools work on mounts](measurements/tools-on-mounts.md)
 - [The uneven fleet and 2,000 writers on an idle machine](measurements/uneven-fleet-and-storms.md)
 - [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
 - [Where the time of the 2 TB survey goes](measurements/where-the-time-goes.md)
@@ -157,6 +158,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 ## Bugs: copy
 
 - [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
+- [`verify` and `copy` succeeded without a checked second copy](bugs/copy/success-without-a-second-copy.md)
 - [Entries of a tree were lost without an error](bugs/copy/tree-entries-were-lost.md)
 - [`--undo-since` returned wrong bytes](bugs/copy/undo-returned-wrong-bytes.md)
 - [A copy failed in a write-once directory, and a restore lost write-once](bugs/copy/write-once-directory.md)
@@ -166,6 +168,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`seamfs_chown` undid another node's change](bugs/libraries/chown-reverts-other-changes.md)
 - [The requests of an `O_SYNC` batch showed success after a failed sync](bugs/libraries/failed-sync-of-a-batch.md)
 - [`follow()` waited at the end of a sealed file](bugs/libraries/follow-waits-at-a-seal.md)
+- [fsspec's `mv` removed files that it had not copied](bugs/libraries/fsspec-move-removed-files.md)
 - [The library ignored the umask](bugs/libraries/ignored-umask.md)
 - [An infinite timeout raised `OverflowError` in Python](bugs/libraries/infinite-timeout-overflows.md)
 - [`seamfs_lstat` refused a link with a trailing slash](bugs/libraries/lstat-with-trailing-slash.md)
