@@ -1,4 +1,4 @@
-// Reads beside a partitioned writer while no manager runs (P6).
+// Reads beside a partitioned writer while no manager runs (P6), and the return of a manager.
 
 #include "scenarios/scenario.h"
 
@@ -43,6 +43,25 @@ TEST(AbsentManagerTest, ReadSeesAWriterThatMissesAServer) {
 TEST(AbsentManagerTest, ReadSeesAWriterThatMissesAWholeGroup) {
   SimulatedCluster cluster({.server_count = 6, .client_count = 2, .manager = {.group_count = 1}});
   EXPECT_TRUE(is_write_visible_without_managers(cluster, /*backup_count=*/2));
+}
+
+TEST(AbsentManagerTest, NodesFindAStandbyThatLeadsAfterAPowerLoss) {
+  SimulatedCluster cluster({.client_count = 1});
+  ASSERT_TRUE(cluster.connect_clients());
+  const size_t standby = (cluster.find_leader().value() + 1) % kManagerCount;
+  cluster.get_fabric().partition_nodes(get_manager_name(standby), "metadata");
+  for (size_t index = 0; index < kManagerCount; ++index) {
+    if (index != standby) cluster.stop_manager(index);
+  }
+  cluster.run_for(1s);  // Every node connects to the standby.
+  cluster.stop_manager(standby, StopMode::kPowerLoss);
+  cluster.get_fabric().heal_partitions();
+  cluster.start_manager(standby);
+
+  const Duration start_time = cluster.get_time();
+  ScriptedFile file(cluster, 0, "survey");
+  EXPECT_TRUE(save_range(file, kRecord, 1));
+  EXPECT_LT(cluster.get_time() - start_time, 3s);
 }
 
 }  // namespace

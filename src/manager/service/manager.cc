@@ -63,6 +63,8 @@ class Manager::Implementation : private ConnectionHandler {
   }
 
   void handle_message(ReceivedMessage message) override {
+    // A keepalive of ManagerLink.
+    if (message.header.body_case() == wire::Envelope::BODY_NOT_SET) return;
     const uint64_t sequence = connections_.get_greeting_sequence(message.connection);
     if (message.header.manager_request().has_force_quorum() && message.peer_role == Role::kAdmin) {
       if (!leader_ && options_.force_store_quorum) options_.force_store_quorum();

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr Duration kCheckInterval = 200ms;
 // After this long without a response the other managers are contacted too.
 constexpr Duration kProbeDelay = 1s;
+// A standby sends nothing, so only an empty message reveals that its host has restarted.
+constexpr Duration kKeepaliveInterval = 1s;
 // A silent connection is replaced, because TCP's retransmission backoff outlasts a partition.
 constexpr Duration kSilenceTimeout = 4s;
 // Replaces that while the path works, so that a busy manager is not also sent handshakes.
@@ -147,7 +149,10 @@ void ManagerLink::check_connections() {
     if (manager.connection == 0 && needs_probes) {
       manager.connection =
           network_.connect(manager.address, Role::kManager, TrafficClass::kControl, *this);
-      manager.connect_time = now;
+      manager.connect_time = manager.keepalive_time = now;
+    } else if (manager.connection != 0 && now - manager.keepalive_time >= kKeepaliveInterval) {
+      network_.send(manager.connection, wire::Envelope());
+      manager.keepalive_time = now;
     }
   }
   timer_.start(kCheckInterval, [this] { check_connections(); });

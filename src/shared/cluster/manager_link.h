@@ -54,6 +54,7 @@ class ManagerLink : private ConnectionHandler {
     std::string address;
     ConnectionId connection = 0;
     TimePoint connect_time;
+    TimePoint keepalive_time;  // Of the last keepalive, or else connect_time.
     Error last_error{ETIMEDOUT, "no answer"};
   };
 
