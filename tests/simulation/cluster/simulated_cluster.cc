@@ -49,16 +49,16 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     : Simulation(options.seed, options.network),
       options_(std::move(options)),
       metadata_(add_node("metadata", Role::kManager).get_runtime()),
-      managers_(kManagerCount) {
+      managers_(options_.manager_count) {
   install_page_padding_fault();
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < managers_.size(); ++index) {
     options_.server.manager_addresses.push_back(get_manager_name(index));
   }
   options_.client.manager_addresses = options_.server.manager_addresses;
   options_.manager.cluster_id = "simulation";
   options_.manager.initial_server_count = options_.server_count;
   get_fabric().set_observer([this](const MessageView& message) { observe_message(message); });
-  for (size_t index = 0; index < kManagerCount; ++index) start_manager(index);
+  for (size_t index = 0; index < managers_.size(); ++index) start_manager(index);
   for (size_t index = 0; index < options_.server_count; ++index) start_server(index);
 }
 

@@ -16,13 +16,14 @@
 
 namespace seamfs::simulation {
 
-inline constexpr size_t kManagerCount = 3;
+inline constexpr size_t kManagerCount = 3;  // The default of ClusterOptions::manager_count.
 
 // The cluster fills in the addresses and identifiers of the nested options.
 struct ClusterOptions {
   uint64_t seed = 1;
   size_t server_count = 3;
   size_t client_count = 3;
+  size_t manager_count = kManagerCount;
   // Server i is in failure domain failure_domains[i % size]. If empty, each server is its own.
   std::vector<std::string> failure_domains;
   // Server i has disk_counts[i % size] disks.
@@ -77,6 +78,7 @@ class SimulatedCluster : public Simulation {
   // Sends `request` to the leading manager from a node with the admin role. May lose it.
   void send_admin_request(wire::ManagerRequest request);
 
+  [[nodiscard]] size_t get_manager_count() const { return managers_.size(); }
   // These return the newest node of a process, which may have crashed.
   SimulatedNode& get_manager_node(size_t index) { return *managers_.at(index).node; }
   SimulatedNode& get_server_node(size_t index) { return *servers_.at(index).node; }

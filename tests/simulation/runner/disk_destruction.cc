@@ -189,7 +189,8 @@ class DiskDestruction {
       cluster_.stop_server(index, StopMode::kPowerLoss);
     }
     if (random_.draw_boolean(0.7)) {
-      for (size_t index = 0; index < kManagerCount; ++index) cluster_.start_manager(index);
+      for (size_t index = 0; index < cluster_.get_manager_count(); ++index)
+        cluster_.start_manager(index);
     }
     for (const auto& [target, image] : replacements_) {
       cluster_.print_trace("FAULT destroyed disk target={} is_blank={}", target,

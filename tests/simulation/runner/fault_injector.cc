@@ -194,7 +194,7 @@ void FaultInjector::stop_servers_and_managers() {
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
     cluster_.stop_server(index, StopMode::kPowerLoss);
   }
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
     cluster_.stop_manager(index, StopMode::kPowerLoss);
   }
 }
@@ -204,7 +204,7 @@ void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
     workload_.crash_client(index, StopMode::kPowerLoss);
   }
   stop_servers_and_managers();
-  for (size_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) restart_manager(index);
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
     if (!missing_server ||
         cluster_.get_failure_domain(index) != cluster_.get_failure_domain(*missing_server)) {
@@ -227,11 +227,12 @@ void FaultInjector::restart_cluster(std::optional<size_t> missing_server) {
 
 SimulatedMetadata::Contents FaultInjector::replace_metadata(SimulatedMetadata::Contents contents) {
   cluster_.print_trace("FAULT replace the metadata");
-  for (size_t index = 0; index < kManagerCount; ++index) cluster_.stop_manager(index);
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index)
+    cluster_.stop_manager(index);
   cluster_.run_for(5s);  // No transaction of the stopped managers is in flight afterwards.
   SimulatedMetadata::Contents replaced = cluster_.get_metadata().get_contents();
   cluster_.get_metadata().restore(std::move(contents));
-  for (size_t index = 0; index < kManagerCount; ++index) restart_manager(index);
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) restart_manager(index);
   return replaced;
 }
 
@@ -281,7 +282,7 @@ size_t FaultInjector::draw_server() {
 }
 
 size_t FaultInjector::draw_manager() {
-  const size_t index = random_.draw_index(kManagerCount);
+  const size_t index = random_.draw_index(cluster_.get_manager_count());
   return random_.draw_boolean(0.7) ? cluster_.find_leader().value_or(index) : index;
 }
 

@@ -75,7 +75,7 @@ void FaultInjector::inject_cluster_power_loss() {
         index == late_server ? draw_duration() : random_.draw_duration(0s, 500ms);
     schedule_recovery(delay, [this, index] { restart_server(index); });
   }
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
     schedule_recovery([this, index] { restart_manager(index); });
   }
   if (random_.draw_boolean(0.5)) inject_client_crash();
@@ -218,7 +218,7 @@ void FaultInjector::inject_manager_absence() {
   const Duration duration = draw_long_duration();
   schedule_recovery(duration, [this] { check_open_files_progress(); });
   const uint64_t choice = random_.draw_index(3);
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
     if (choice == 0) {
       cluster_.stop_manager(index, draw_stop_mode());
       schedule_recovery(duration, [this, index] { restart_manager(index); });
@@ -238,7 +238,7 @@ void FaultInjector::inject_client_manager_partition() {
       get_client_name(random_.draw_index(cluster_.get_options().client_count));
   const Duration duration = draw_long_duration();
   schedule_recovery(duration, [this] { check_open_files_progress(); });
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
     partition_nodes(client_name, get_manager_name(index), duration);
   }
 }

@@ -213,7 +213,7 @@ class InodeLeaseRun {
     if (client_fault == 2) cluster_.stop_client(client);
     if (client_fault == 3) fabric.stall_connections(get_manager_name(leader), name, duration);
     if (client_fault == 4 || client_fault == 5) {
-      for (size_t index = 0; index < kManagerCount; ++index) {
+      for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
         fabric.partition_nodes(name, get_manager_name(index));
       }
     }

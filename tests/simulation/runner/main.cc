@@ -104,6 +104,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({"within", "beyond"}));
   app.add_flag("--racks", arguments.pool.run.has_racks,
                "Put several servers into each failure domain");
+  app.add_option("--managers", arguments.pool.run.manager_count, "The number of managers")
+      ->check(CLI::IsMember({3, 5}));
   app.add_option("--disable-rule", arguments.disabled_rule, "Turn off a safety rule, such as L4");
   app.add_flag("--expect-failure", arguments.is_failure_expected,
                "Succeed once a seed fails without the disabled rule and passes with it");

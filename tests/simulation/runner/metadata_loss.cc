@@ -74,7 +74,7 @@ class MetadataLoss {
 
   void replace_store() {
     const bool restarts_managers = random_.draw_boolean(0.7);
-    for (size_t index = 0; restarts_managers && index < kManagerCount; ++index) {
+    for (size_t index = 0; restarts_managers && index < cluster_.get_manager_count(); ++index) {
       cluster_.start_manager(index);
     }
     copy_metadata();

@@ -305,6 +305,7 @@ class Scenario {
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random);
+  cluster_options.manager_count = options.manager_count;
   cluster_options.manager.stripes.is_enabled = false;
   if (seed % 3 != 0) draw_stripe_options(random, cluster_options);
   if (options.has_racks) draw_rack_options(random, cluster_options);

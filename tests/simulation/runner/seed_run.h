@@ -15,6 +15,7 @@ struct RunOptions {
   // Any number of disks may be blank, old or late at once (P9).
   bool is_beyond_fault_model = false;
   bool has_racks = false;  // Each failure domain has two or three servers.
+  size_t manager_count = 3;
 };
 
 struct RunResult {

@@ -15,7 +15,7 @@ void FaultInjector::inject_stale_primary() {
   const size_t server = get_server_id(groups.at(random_.draw_index(groups.size())).primary());
   const std::string client_name = get_client_name(draw_client());
   const Duration duration = draw_long_duration();
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
     partition_nodes(get_server_name(server), get_manager_name(index), duration);
     partition_nodes(client_name, get_manager_name(index), duration);
   }
@@ -69,7 +69,7 @@ void FaultInjector::inject_stale_manager() {
   SimulatedNode& node = cluster_.get_manager_node(manager);
   node.pause();
   schedule_recovery(duration, [&node] { node.resume(); });
-  for (size_t index = 0; index < kManagerCount; ++index) {
+  for (size_t index = 0; index < cluster_.get_manager_count(); ++index) {
     if (index != manager) partition_nodes(client_name, get_manager_name(index), duration);
   }
 }

@@ -44,7 +44,8 @@ class FaultRun {
     const StopMode mode = options_.is_silent ? StopMode::kPowerLoss : StopMode::kCrash;
     for (const size_t server : servers) cluster_.stop_server(server, mode);
     const size_t leader = cluster_.find_leader().value();
-    cluster_.stop_manager(options_.loses_leader ? leader : (leader + 1) % kManagerCount, mode);
+    cluster_.stop_manager(
+        options_.loses_leader ? leader : (leader + 1) % cluster_.get_manager_count(), mode);
     if (!options_.is_idle) observe_survey();
     observe_repair(*servers.begin());
   }
