@@ -9,7 +9,7 @@ groups:
       - alert: SeamfsNoLeadingManager
         expr: max(seamfs_manager_is_leader) < 1 or absent(seamfs_manager_is_leader)
         for: 15s
-        annotations: {summary: "No manager leads. Two of the three managers must run."}
+        annotations: {summary: "No manager leads. A majority of the managers must run."}
       - alert: SeamfsEtcdHalfFull
         expr: seamfs_manager_etcd_used_bytes > seamfs_manager_etcd_quota_bytes / 2
         for: 5m

@@ -14,7 +14,11 @@ using namespace std::chrono_literals;
 constexpr Duration kQueryTimeout = 700ms;
 constexpr Duration kChangeTimeout = 3s;
 
-std::string get_peer_url(const EtcdMember& member) { return "https://" + member.peer_address; }
+constexpr std::string_view kUrlScheme = "https://";
+
+std::string get_peer_url(const EtcdMember& member) {
+  return fmt::format("{}{}", kUrlScheme, member.peer_address);
+}
 
 // The gateway omits fields that have their default value.
 std::string get_string(const Json& document, const char* pointer) {
@@ -47,7 +51,7 @@ MemberProbe EtcdClusterClient::send_probe(const EtcdMember& member, std::string_
     if (was_stopped) return {.kind = Kind::kRunning};
     auto head = read_head(member);
     if (!head) return {.kind = Kind::kRunning};
-    return {.kind = Kind::kServing, .head = std::move(*head)};
+    return {.kind = Kind::kServing, .head = std::move(*head), .member_count = entries->size()};
   }
   if (entries.error().code != ECONNREFUSED) return {};
   const auto summary =
@@ -104,10 +108,14 @@ Result<std::vector<EtcdMember>> EtcdClusterClient::list_current_members() {
   for (const EtcdMember& source : options_.members) {
     const auto entries = list_entries(source);
     if (!entries || entries->empty()) continue;
-    std::vector<EtcdMember> members = options_.members;
-    std::erase_if(members, [&entries](const EtcdMember& member) {
-      return std::ranges::count(*entries, get_peer_url(member), &Entry::peer_url) == 0;
-    });
+    // etcd requires the whole list, also with members that this manager's file does not have yet.
+    std::vector<EtcdMember> members;
+    for (const Entry& entry : *entries) {
+      const bool is_local = entry.peer_url == get_peer_url(options_.get_local_member());
+      members.push_back(
+          {.name = is_local ? options_.get_local_member().name : fmt::format("{:x}", entry.id),
+           .peer_address = entry.peer_url.substr(kUrlScheme.size())});
+    }
     return members;
   }
   return make_error(EAGAIN, "no other member runs");
@@ -121,10 +129,14 @@ Status EtcdClusterClient::prepare_rejoin() {
   for (const EtcdMember& member : options_.members) {
     if (&member == &options_.get_local_member()) continue;
     const auto status = read_status(member);
-    SEAMFS_RETURN_IF_ERROR(status);
-    (status->is_leader ? leader : follower) = &member;
-    if (!status->is_leader) follower_id = status->id;
+    if (!status) continue;
     term = std::max(term, status->term);
+    if (status->is_leader) {
+      leader = &member;
+    } else if (follower == nullptr && read_head(member)) {
+      follower = &member;
+      follower_id = status->id;
+    }
   }
   if (leader == nullptr || follower == nullptr) {
     return make_error(EAGAIN, "the other members are electing a leader");
@@ -145,8 +157,9 @@ Status EtcdClusterClient::remove_member(const EtcdMember& member) {
   SEAMFS_RETURN_IF_ERROR(entries);
   const auto entry = std::ranges::find(*entries, get_peer_url(member), &Entry::peer_url);
   if (entry == entries->end()) return {};
-  if (entries->size() < options_.members.size())
-    return make_error(EAGAIN, "another member is removed");
+  if (entries->size() <= compute_majority(options_.members.size())) {
+    return make_error(EAGAIN, "only {} members are left", entries->size());
+  }
   return remove_entry(options_.get_local_member(), *entry);
 }
 
@@ -155,8 +168,8 @@ Status EtcdClusterClient::remove_entry(const EtcdMember& recipient, const Entry&
                      Json::object({{"ID", std::to_string(entry.id)}}));
 }
 
-// Undoes remove_member(). Version 0.1.0 also replaced a restarted member by a learner, and may have
-// been stopped meanwhile.
+// Undoes remove_member(), or adds a new manager's member. Version 0.1.0 also replaced a restarted
+// member by a learner, and may have been stopped meanwhile.
 Status EtcdClusterClient::restore_local_vote(const EtcdMember& leader) {
   const auto entries = list_entries(leader);
   SEAMFS_RETURN_IF_ERROR(entries);

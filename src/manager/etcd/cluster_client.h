@@ -33,10 +33,11 @@ class EtcdClusterClient {
   bool is_loaded(const EtcdMember& member) { return list_entries(member).has_value(); }
   Result<MemberStatus> read_status(const EtcdMember& member);
 
-  // Returns the members as a running peer knows them. Needs no quorum.
+  // Returns the members as a running peer knows them, without client addresses. Needs no quorum.
   Result<std::vector<EtcdMember>> list_current_members();
-  // Makes the other members elect a new leader while the local one is stopped. Each of them then
-  // has every committed entry, and none relies on an earlier vote or acknowledgement of it.
+  // Makes the other members elect a new leader while the local one is stopped. A quorum of them
+  // then has every committed entry, and none of it relies on an earlier vote or acknowledgement of
+  // it.
   Status prepare_rejoin();
   // Removes `member` from etcd's membership, until it rejoins. Requires that the local one serves.
   Status remove_member(const EtcdMember& member);

@@ -60,7 +60,8 @@ std::optional<std::string> choose_intact_value(std::string_view key,
   }
   if (newest_valid != nullptr) return newest_valid->value;
   for (const std::string& value : unchecked_values) {
-    if (std::ranges::count(unchecked_values, value) >= 2) return value;
+    const size_t count = std::ranges::count(unchecked_values, value);
+    if (count >= 2 && 2 * count > unchecked_values.size()) return value;
   }
   // The other members have a record whose key was damaged into this one.
   if (copies.size() == member_count && unchecked_values == std::vector<std::string>(1)) return "";

@@ -128,7 +128,7 @@ class EtcdStore : public MetadataStore {
     Transaction repair = plan_repair(suspect_keys, head);
     if (repair.is_read_only()) {
       if (differing_keys->empty()) return {};
-      return make_error(EBADMSG, "two etcd members differ in the record {}: start the third",
+      return make_error(EBADMSG, "two etcd members differ in the record {}: start the others",
                         quote_bytes(*differing_keys->begin()));
     }
     // A deletion alone would advance etcd's revision only in the members that have the key.

@@ -36,10 +36,13 @@ struct MemberProbe {
   Kind kind = Kind::kUnreachable;
   std::optional<DataSummary> data;
   metadata::Head head;
+  size_t member_count = 0;  // In the membership of one that serves. 0: as configured.
 
   // Head.revision_key of the member's data, or 0 if it is unknown.
   [[nodiscard]] uint64_t get_revision_key() const;
 };
+
+constexpr size_t compute_majority(size_t member_count) { return member_count / 2 + 1; }
 
 // True if two values of Head.revision_key are known to be of different installations.
 bool are_keys_in_conflict(uint64_t left, uint64_t right);
@@ -54,6 +57,7 @@ struct PeerState {
   TimePoint contact_time;  // Initially the start of the observation.
   // The start of its current presence. The unreachable interval of a start does not end it.
   std::optional<TimePoint> arrival_time;
+  TimePoint change_time;  // When it was first seen stopped, or no longer stopped.
   bool has_lower_index = false;
   bool has_read_own_data = false;
 };
@@ -88,8 +92,8 @@ Duration compute_next_allowance(Duration allowance, const std::vector<PeerState>
 // True if a running member must stop, so that it takes part in a new comparison of the logs.
 bool should_stop(const RunningMember& own, const std::vector<PeerState>& peers, TimePoint now);
 
-// True if the peers that run serve a history that lacks a change of the local member. Raft cannot
-// repair that.
+// True if the peers serve a history that lacks a change of the local member. Raft cannot repair
+// that.
 bool is_ahead_of_quorum(const RunningMember& own, const std::vector<PeerState>& peers);
 
 // True if the result of a linearizable read from the local member, after the probes of `peers`,

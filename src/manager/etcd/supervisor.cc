@@ -114,7 +114,8 @@ class ThreadedSupervisor : public EtcdSupervisor {
     std::vector<PeerState> peers = create_peer_states();
     const Duration allowance =
         std::exchange(start_allowance_, compute_next_allowance(start_allowance_, peers));
-    std::set<size_t> missing_peers{0, 1};  // Unreachable at every probe since the start.
+    std::set<size_t> missing_peers;  // Unreachable at every probe since the start.
+    for (size_t index = 0; index < peers.size(); ++index) missing_peers.insert(index);
     std::optional<uint64_t> verified_sequence;
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
@@ -129,12 +130,11 @@ class ThreadedSupervisor : public EtcdSupervisor {
       record_service(head, own);
       record_applied_revision(head, peers, own);
       record_progress(was_serving, progress, own);
-      std::erase_if(missing_peers, [&peers](size_t index) {
-        return index >= peers.size() || !is_unreachable(peers[index]);
-      });
+      std::erase_if(missing_peers,
+                    [&peers](size_t index) { return !is_unreachable(peers[index]); });
       if (!missing_peers.empty() && head && may_be_outdated(*head, verified_sequence) &&
           remove_missing_peer(peers, *missing_peers.begin())) {
-        missing_peers.clear();
+        missing_peers.erase(missing_peers.begin());
       }
       // One failed read may be due to a pause of this process.
       if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
@@ -176,7 +176,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
     if (head) own.applied_revision = head->revision();
   }
 
-  // If this history is outdated, the member that is missing since the start may
+  // If this history is outdated, a member that is missing since the start may
   // have the only current one. If that member is paused, a Raft snapshot would overwrite it when it
   // resumes.
   bool remove_missing_peer(const std::vector<PeerState>& peers, size_t peer_index) {

@@ -17,8 +17,8 @@ class EtcdSupervisor {
   // Stops the member and removes its pid file.
   virtual ~EtcdSupervisor() = default;
 
-  // For the next few seconds, lets a blank local member vote if all members are present and only
-  // one has data. That accepts the loss of what only the blank members had. Thread-safe.
+  // For the next few seconds, lets a blank local member vote if all members are present and fewer
+  // than a quorum have data. That accepts the loss of what only the blank members had. Thread-safe.
   virtual void force_quorum() = 0;
 };
 

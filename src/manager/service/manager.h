@@ -10,7 +10,7 @@
 
 namespace seamfs {
 
-// One of the three managers. The elected one owns the cluster map, the sessions and the
+// One of the managers. The elected one owns the cluster map, the sessions and the
 // namespace; see docs/internals/control-plane.md. All methods require the runtime lock.
 class Manager {
  public:

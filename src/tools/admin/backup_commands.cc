@@ -42,13 +42,14 @@ Result<int> save_backup(AdminConnection& admin, const Arguments& arguments) {
   return 0;
 }
 
-// No manager can lead while only one etcd member has data. Returns true if none led at first.
+// No manager can lead while fewer than a quorum of etcd members have data. Returns true if none led
+// at first.
 Result<bool> wait_for_leader(AdminConnection& admin) {
   for (int attempt = 1;; ++attempt) {
     const auto status = admin.get_status(kLeaderTimeout);
     if (status) return attempt > 1;
     if (status.error().code != ETIMEDOUT || attempt == kMaxLeaderAttempts) {
-      return make_error(status.error().code, "{}. Start all three managers and read their logs",
+      return make_error(status.error().code, "{}. Start all managers and read their logs",
                         status.error().message);
     }
     wire::ManagerRequest request;

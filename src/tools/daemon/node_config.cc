@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "shared/config/failure_settings.h"
+#include "shared/config/manager_counts.h"
 #include "shared/config/setting_bounds.h"
 #include "shared/config/transport_settings.h"
 
@@ -74,7 +75,7 @@ void read_etcd_options(SettingsReader& settings, EtcdOptions& etcd) {
 
 void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
   ManagerOptions& manager = config.manager;
-  manager.index = settings.get_integer("index", {0, 2});
+  manager.index = settings.get_integer("index", {0, kManagerCounts.back() - 1});
   manager.listen_address = settings.get_address("listen_address");
   manager.manager_addresses = settings.get_strings("managers", std::vector<std::string>());
   manager.cluster_id = settings.get_string("cluster_id");

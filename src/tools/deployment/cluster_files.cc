@@ -28,6 +28,7 @@ class ClusterFileWriter {
   Status write_all() {
     const auto clients = list_clients();
     SEAMFS_RETURN_IF_ERROR(clients);
+    SEAMFS_RETURN_IF_ERROR(check_manager_count());
     SEAMFS_RETURN_IF_ERROR(load_or_create_identity());
     SEAMFS_RETURN_IF_ERROR(write_client({"admin", Role::kAdmin}));
     for (const auto& [name, is_read_only] : *clients) {
@@ -41,6 +42,15 @@ class ClusterFileWriter {
   }
 
  private:
+  // etcd would keep the members of the omitted managers, and count them for its quorum.
+  [[nodiscard]] Status check_manager_count() const {
+    const std::string name = fmt::format("manager-{}", spec_.managers.size());
+    if (!fs::exists(directory_ / name / "node.toml")) return {};
+    return make_error(
+        EINVAL, "{} managers are listed, but the cluster in {} has {}: managers cannot be removed",
+        spec_.managers.size(), directory_.string(), name);
+  }
+
   // Returns the certificates of clients and admins that an earlier run has issued.
   [[nodiscard]] std::vector<fs::path> list_certificates() const {
     std::vector<fs::path> paths;

@@ -1,6 +1,7 @@
 #include "tools/deployment/cluster_spec.h"
 
 #include <arpa/inet.h>
+#include <fmt/format.h>
 
 #include <deque>
 #include <map>
@@ -13,13 +14,13 @@
 #include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/escape.h"
 #include "shared/config/failure_settings.h"
+#include "shared/config/manager_counts.h"
 #include "shared/config/setting_bounds.h"
 #include "shared/config/settings_reader.h"
 
 namespace seamfs {
 namespace {
 
-constexpr size_t kManagerCount = 3;
 constexpr int64_t kGroupsPerDisk = 8;
 
 class SpecParser {
@@ -63,9 +64,9 @@ class SpecParser {
                              std::clamp<int64_t>(kGroupsPerDisk * disk_count, defaults.group_count,
                                                  setting_bounds::kGroupCount.maximum));
 
-    if (spec_.managers.size() != kManagerCount) {
+    if (std::ranges::count(kManagerCounts, std::ssize(spec_.managers)) == 0) {
       settings.reject("manager", fmt::format("has {} entries; expected {}", spec_.managers.size(),
-                                             kManagerCount));
+                                             fmt::join(kManagerCounts, " or ")));
     }
     if (std::ssize(failure_domains_) < kReplicaCount) {
       settings.reject("server", fmt::format("covers {} hosts; {} replicas need as many hosts",

@@ -1,6 +1,7 @@
 #include "tools/deployment/commands.h"
 
 #include "shared/common/types.h"
+#include "shared/config/manager_counts.h"
 #include "shared/config/setting_bounds.h"
 #include "tools/deployment/cluster_files.h"
 #include "tools/deployment/local_cluster.h"
@@ -57,6 +58,9 @@ void add_local_command(CLI::App& app) {
   CLI::App& up = add_subcommand("up", "Start or restart the cluster; returns when it serves");
   up.add_option("--servers", arguments->options.server_count, "Default 6; can grow a cluster")
       ->check(CLI::Range(3, 256));
+  up.add_option("--managers", arguments->options.manager_count,
+                "Default 3; can grow a cluster, which restarts it")
+      ->check(CLI::IsMember(kManagerCounts));
   up.add_flag("!--no-payload-encryption", arguments->options.encrypt_payload,
               "For a new cluster: authenticate data connections without encrypting them");
   up.add_option("--disks", arguments->options.disk_count, "Data directories of each new server")

@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr int kDefaultServerCount = 6;
+constexpr int kDefaultManagerCount = 3;
 constexpr int kPortsPerNode = 4;
 constexpr auto kStartTimeout = 120s;
 // A cluster that serves, and still copies data or lacks an etcd member after this long, counts as
@@ -60,30 +61,41 @@ class PortAllocator {
                                                          32000 / kPortsPerNode};
 };
 
-// Creates cluster.toml, or adds servers to it. Its paths are relative to the node directories.
+// Creates cluster.toml, or adds nodes to it. Its paths are relative to the node directories.
 Status write_spec_file(const fs::path& path, const LocalClusterOptions& options) {
   PortAllocator ports;
   toml::table spec{{"listen_host", "127.0.0.1"}, {"encrypt_payload", options.encrypt_payload}};
-  if (fs::exists(path)) {
+  const bool is_new = !fs::exists(path);
+  if (!is_new) {
     SEAMFS_RETURN_IF_ERROR(load_cluster_spec(path));
-    if (!options.server_count) return {};
+    if (!options.server_count && !options.manager_count) return {};
     spec = toml::parse_file(path.string());
   } else {
-    toml::array managers;
-    for (int index = 0; index < 3; ++index) {
-      managers.push_back(toml::table{{"host", "127.0.0.1"},
-                                     {"port", ports.allocate_block()},
-                                     {"etcd_directory", fmt::format("../etcd-{}", index)}});
-    }
-    spec.insert("manager", managers);
+    spec.insert("manager", toml::array{});
     spec.insert("server", toml::array{});
   }
 
   toml::array& servers = *spec["server"].as_array();
-  const int server_count = options.server_count.value_or(kDefaultServerCount);
-  if (server_count < std::ssize(servers)) {
-    return make_error(EINVAL, "--servers is {}, but the cluster in {} has {} servers", server_count,
-                      path.parent_path().string(), servers.size());
+  toml::array& managers = *spec["manager"].as_array();
+  const int server_count =
+      options.server_count.value_or(is_new ? kDefaultServerCount : std::ssize(servers));
+  const int manager_count =
+      options.manager_count.value_or(is_new ? kDefaultManagerCount : std::ssize(managers));
+  for (const auto& [kind, count, current_count] :
+       {std::tuple("servers", server_count, std::ssize(servers)),
+        std::tuple("managers", manager_count, std::ssize(managers))}) {
+    if (count >= current_count) continue;
+    return make_error(EINVAL, "--{0} is {1}, but the cluster in {2} has {3} {0}", kind, count,
+                      path.parent_path().string(), current_count);
+  }
+  // A node reads the list of managers when it starts.
+  if (!is_new && manager_count > std::ssize(managers)) {
+    SEAMFS_RETURN_IF_ERROR(stop_local_cluster(path.parent_path()));
+  }
+  for (int64_t index = std::ssize(managers); index < manager_count; ++index) {
+    managers.push_back(toml::table{{"host", "127.0.0.1"},
+                                   {"port", ports.allocate_block()},
+                                   {"etcd_directory", fmt::format("../etcd-{}", index)}});
   }
   const int cores_per_server = static_cast<int>(std::thread::hardware_concurrency()) / server_count;
   // With few cores, a second thread only makes the batches smaller.

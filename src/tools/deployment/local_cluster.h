@@ -11,9 +11,10 @@
 // throw std::filesystem::filesystem_error.
 namespace seamfs {
 
-// `server_count` and `settings` also change an existing cluster. The rest apply to a new one.
+// The counts of nodes and `settings` also change an existing cluster. The rest apply to a new one.
 struct LocalClusterOptions {
   std::optional<int> server_count;
+  std::optional<int> manager_count;
   std::vector<std::string> settings;  // Lines of cluster.toml, as KEY=VALUE.
   bool encrypt_payload = true;
   uint32_t disk_count = 1;   // Data directories of each server.

@@ -45,6 +45,23 @@ TEST(StartDecisionTest, BootstrapsOnlyIfAllMembersAreKnownToBeBlank) {
   EXPECT_EQ(decide_all({kBlank, kBlank, kLagging}, 1h), "www");
 }
 
+TEST(StartDecisionTest, ThreeOfFiveMembersStart) {
+  EXPECT_EQ(decide_all({kLagging, kLagging, kLagging, kLagging, kNewest}), "sswws");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kLagging, kLagging, kNewest}), "wwsss");
+  EXPECT_EQ(decide_all({kRestored, kRestored, kLagging, kLagging, kNewest}, 1h), "sswws");
+  EXPECT_EQ(decide_all({kMissing, kMissing, kLagging, kLagging, kNewest}, 3s), "--sss");
+  EXPECT_EQ(decide_all({kMissing, kRestored, kLagging, kLagging, kNewest}, 3s), "-wsss");
+}
+
+TEST(StartDecisionTest, FiveMembersWaitWithoutThreeOriginalDisks) {
+  EXPECT_EQ(decide_all({kMissing, kMissing, kMissing, kLagging, kNewest}, 1h), "---ww");
+  EXPECT_EQ(decide_all({kMissing, kMissing, kRestored, kLagging, kNewest}, 1h), "--www");
+  EXPECT_EQ(decide_all({kMissing, kBlank, kRestored, kLagging, kNewest}, 1h), "-wwww");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kBlank, kBlank, kMissing}, 1h), "wwww-");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kBlank, kLagging, kNewest}, 1h), "wwwww");
+  EXPECT_EQ(decide_all({kBlank, kBlank, kBlank, kLagging, kNewest}, 0s, true), "mmmww");
+}
+
 TEST(StartDecisionTest, MemberWithTheOnlyLogWaitsLongerAfterEachFailedStart) {
   const PeerState empty_peer{.probe = {Kind::kUnreachable, kCatchingUp}};
   const PeerState lagging_peer{.probe = {Kind::kStopped, kLagging}};

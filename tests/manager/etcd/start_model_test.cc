@@ -1,10 +1,11 @@
-// Runs the decisions of three supervisors against a model of Raft, of the manager and of the disks.
+// Runs the decisions of the supervisors against a model of Raft, of the manager and of the disks.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <array>
+#include <bitset>
 #include <random>
+#include <span>
 
 #include "manager/etcd/start_decision.h"
 #include "shared/protocol/conversions.h"
@@ -19,6 +20,7 @@ constexpr Duration kTick = 200ms;
 constexpr int kFaultTickCount = 600;
 constexpr int kRecoveryTickCount = 300;
 constexpr uint32_t kSeedCount = 3000;
+constexpr size_t kMaxHostCount = 5;
 
 // A revision identifies a change, because each leader starts with a random skip (M3).
 struct Log {
@@ -53,20 +55,23 @@ struct Host {
   bool is_running = false;
   bool is_current = false;  // It has received the log of the current leader.
   RunningMember own;
-  std::vector<PeerState> peers{2};
-  std::array<bool, 3> is_summary_read{};
+  std::vector<PeerState> peers;
+  std::bitset<kMaxHostCount> is_summary_read;
 };
 
 class ClusterModel {
  public:
-  ClusterModel(uint32_t seed, bool is_beyond_fault_model)
-      : random_(seed), is_beyond_fault_model_(is_beyond_fault_model) {}
+  ClusterModel(uint32_t seed, bool is_beyond_fault_model, size_t host_count = 3)
+      : random_(seed),
+        is_beyond_fault_model_(is_beyond_fault_model),
+        quorum_(compute_majority(host_count)),
+        hosts_(host_count, {.peers = std::vector<PeerState>(host_count - 1)}) {}
 
   // Returns true if the cluster has recovered.
   bool run() {
     while (saved_change_ == 0 || !std::ranges::all_of(hosts_, &Host::is_current)) run_tick();
     for (int tick = 0; tick < kFaultTickCount && !testing::Test::HasFailure(); ++tick) {
-      if (draw(8) == 0) inject_fault(hosts_.at(draw(3)));
+      if (draw(8) == 0) inject_fault(hosts_.at(draw(hosts_.size())));
       run_tick();
     }
     for (Host& host : hosts_) {
@@ -133,7 +138,8 @@ class ClusterModel {
   // Beyond the fault model, an old disk may be a snapshot of the device, which looks original.
   void replace_disk(Host& host) {
     const auto is_faulty = [](const Host& other) { return other.detached_disk.has_value(); };
-    if (is_beyond_fault_model_ ? is_faulty(host) : std::ranges::any_of(hosts_, is_faulty)) return;
+    const size_t faulty_count = std::ranges::count_if(hosts_, is_faulty);
+    if (is_faulty(host) || (!is_beyond_fault_model_ && faulty_count + 1 >= quorum_)) return;
     crash_host(host);
     host.detached_disk = std::exchange(host.disk, draw(3) == 0 ? Disk() : host.snapshot);
     host.disk.is_restored =
@@ -152,7 +158,7 @@ class ClusterModel {
     host.is_running = is_running;
     host.is_current = false;
     host.own = {.is_catching_up = host.disk.is_catching_up, .service_time = now_};
-    host.peers.assign(2, {.contact_time = now_});
+    host.peers.assign(hosts_.size() - 1, {.contact_time = now_});
     host.is_summary_read = {};
   }
 
@@ -175,35 +181,38 @@ class ClusterModel {
     for (Host& host : hosts_) {
       if (host.is_running && !host.is_isolated) voters.push_back(&host);
     }
-    if (voters.size() < 2 || std::ranges::count(voters, leader_) == 0) leader_ = nullptr;
+    if (voters.size() < quorum_ || std::ranges::count(voters, leader_) == 0) leader_ = nullptr;
     for (Host& host : hosts_) host.is_current &= leader_ != nullptr && !host.is_isolated;
-    if (voters.size() < 2) return;
+    if (voters.size() < quorum_) return;
     std::ranges::shuffle(voters, random_);
     if (leader_ == nullptr) {
-      if (draw(3) == 0) elect_leader(*voters[0], *voters[1]);
+      if (draw(3) == 0) elect_leader(std::span(voters).first(quorum_));
       return;
     }
     // Each follower may lag, and the leader appends only after the last entry is committed.
-    bool is_committed = false;
+    std::vector<Host*> holders{leader_};
     for (Host* follower : voters) {
       if (follower == leader_ || draw(3) == 0) continue;
       follower->disk.log = leader_->disk.log;
       follower->disk.term = leader_->disk.term = std::max(follower->disk.term, leader_->disk.term);
-      for (Host* host : {follower, leader_}) {
-        host->is_current = true;
-        if (host->disk.log.contains(saved_change_)) host->detached_disk.reset();
-      }
-      is_committed = true;
+      holders.push_back(follower);
     }
-    if (is_committed) run_manager();
+    if (holders.size() < quorum_) return;
+    for (Host* host : holders) {
+      host->is_current = true;
+      if (host->disk.log.contains(saved_change_)) host->detached_disk.reset();
+    }
+    run_manager();
   }
 
-  void elect_leader(Host& first, Host& second) {
+  void elect_leader(std::span<Host*> voters) {
     leader_ =
-        first.disk.log.summary.position >= second.disk.log.summary.position ? &first : &second;
-    first.disk.term = second.disk.term = std::max(first.disk.term, second.disk.term) + 1;
+        std::ranges::max(voters, {}, [](Host* host) { return host->disk.log.summary.position; });
+    uint64_t term = 0;
+    for (const Host* host : voters) term = std::max(term, host->disk.term + 1);
+    for (Host* host : voters) host->disk.term = term;
     LogPosition& position = leader_->disk.log.summary.position;
-    position = {first.disk.term, position.index + 1};
+    position = {term, position.index + 1};
     has_skipped_ = false;
   }
 
@@ -233,7 +242,7 @@ class ClusterModel {
       if (host.is_current) probe.head.set_revision(get_committed_revision());
       return probe;
     }
-    host.is_summary_read.at(reader_index) |= !hosts_.at(reader_index).is_running;
+    if (!hosts_.at(reader_index).is_running) host.is_summary_read.set(reader_index);
     return {.kind = Kind::kStopped, .data = host.disk.get_summary()};
   }
 
@@ -251,8 +260,8 @@ class ClusterModel {
     for (size_t peer_index = 0; peer_index < host.peers.size(); ++peer_index) {
       const size_t index = peer_index + (peer_index >= own_index);
       host.peers[peer_index].record_probe(probe_host(hosts_.at(index), own_index),
-                                          std::exchange(host.is_summary_read.at(index), false),
-                                          now_);
+                                          host.is_summary_read.test(index), now_);
+      host.is_summary_read.reset(index);
       host.peers[peer_index].has_lower_index = index < own_index;
     }
     if (!host.is_running)
@@ -271,7 +280,7 @@ class ClusterModel {
     if (decision == StartDecision::kRejoin) {
       if (leader_ == nullptr) return;
       for (Host& other : hosts_) {
-        if (other.is_running) other.disk.log = leader_->disk.log;
+        if (other.is_running && !other.is_isolated) other.disk.log = leader_->disk.log;
       }
       host.disk.is_restored = false;
     }
@@ -296,22 +305,35 @@ class ClusterModel {
 
   std::mt19937_64 random_;
   const bool is_beyond_fault_model_;
-  std::array<Host, 3> hosts_;
+  const size_t quorum_;
+  std::vector<Host> hosts_;
   Host* leader_ = nullptr;
   bool has_skipped_ = false;
   Revision saved_change_ = 0;  // The last one that a manager acknowledged.
   TimePoint now_;
 };
 
-void run_seeds(bool is_beyond_fault_model) {
+void run_seeds(bool is_beyond_fault_model, size_t host_count = 3) {
   for (uint32_t seed = 1; seed <= kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    ClusterModel(seed, is_beyond_fault_model).run();
+    ClusterModel(seed, is_beyond_fault_model, host_count).run();
   }
 }
 
 TEST(StartModelTest, EveryLeaderHasAllSavedChangesWithOneBlankOrOldDiskAtATime) {
   run_seeds(false);
+}
+
+TEST(StartModelTest, EveryLeaderOfFiveHasAllSavedChangesWithTwoBlankOrOldDisksAtATime) {
+  run_seeds(false, kMaxHostCount);
+}
+
+TEST(StartModelTest, FiveKeepLastCopyAndRecoverWithAnyNumberOfBlankOldAndReturningDisks) {
+  run_seeds(true, kMaxHostCount);
+}
+
+TEST(StartModelTest, ThreeOfFiveMembersDoNotAlternateWithoutAQuorum) {
+  ClusterModel(1685, false, kMaxHostCount).run();
 }
 
 TEST(StartModelTest, EmptyMemberDoesNotStartWhileAnotherOneRunsCutOff) {
