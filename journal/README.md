@@ -39,6 +39,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [What the fault campaign checks and excuses](decisions/fault-campaign.md)
 - [The page cache under a file lease](decisions/file-leases.md)
 - [The state of files outside the snapshot](decisions/file-state-table.md)
+- [Five managers count a quorum](decisions/five-managers.md)
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
 - [Idle connections blocked clients and stopped servers](decisions/idle-connections.md)
@@ -202,6 +203,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [etcd's certificate expired without a warning](bugs/metadata/etcd-certificate-expires-unnoticed.md)
 - [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
 - [An etcd directory of another installation](bugs/metadata/foreign-etcd-directory.md)
+- [An idle connection hid a restarted manager for 20 s](bugs/metadata/idle-standby-connection.md)
 - [Timeouts against a large etcd database](bugs/metadata/large-etcd-database.md)
 - [Records with extended attributes exceeded a transaction](bugs/metadata/large-records-exceed-a-transaction.md)
 - [Recognizing an old etcd state after the cluster has resumed](bugs/metadata/late-revision-reports.md)
