@@ -202,6 +202,9 @@ void Leader::execute_request(Request request) {
     check_heartbeat(request.message.heartbeat());
   }
   if (!refusal_ && !state_.head.is_serving() && !is_recovery_request(request.message)) {
+    if (request.message.has_failure_report()) {
+      revision_check_.record_suspect(request.message.failure_report().suspect().target());
+    }
     return held_queue_.push_back(std::move(request));
   }
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxUnansweredHeartbeats = 64;
 constexpr size_t kHeartbeatPaddingBytes = 1500;
+// Above the interval at which PeerMonitor repeats a report.
+constexpr Duration kMaxResentReportAge = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -28,7 +30,8 @@ void ManagerConnection::start() {
 
 void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
   if (!link_.is_connected()) return;
-  if (!first_heartbeat_) first_heartbeat_ = heartbeat;
+  const bool is_first = !first_heartbeat_;
+  if (is_first) first_heartbeat_ = heartbeat;
   heartbeat.set_server(options_.id);
   heartbeat.set_address(options_.advertised_address);
   heartbeat.set_host(options_.host);
@@ -43,6 +46,24 @@ void ManagerConnection::send_heartbeat(wire::ServerHeartbeat heartbeat) {
   if (unanswered_heartbeats_.size() == kMaxUnansweredHeartbeats) unanswered_heartbeats_.pop_front();
   unanswered_heartbeats_.push_back({last_request_id_, runtime_.get_time()});
   link_.send(std::move(request));
+  if (!is_first) return;
+  drop_outdated_reports();
+  for (const SentReport& report : recent_failure_reports_) link_.send(report.request);
+}
+
+void ManagerConnection::send(wire::ManagerRequest request) {
+  if (request.has_failure_report()) {
+    drop_outdated_reports();
+    recent_failure_reports_.push_back({request, runtime_.get_time()});
+  }
+  link_.send(std::move(request));
+}
+
+void ManagerConnection::drop_outdated_reports() {
+  while (!recent_failure_reports_.empty() &&
+         runtime_.get_time() - recent_failure_reports_.front().send_time > kMaxResentReportAge) {
+    recent_failure_reports_.pop_front();
+  }
 }
 
 void ManagerConnection::handle_manager_connect() {

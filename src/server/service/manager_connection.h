@@ -33,7 +33,7 @@ class ManagerConnection : private ManagerLink::Listener {
   // Adds the fields that describe the process.
   void send_heartbeat(wire::ServerHeartbeat heartbeat);
   // May lose the request.
-  void send(wire::ManagerRequest request) { link_.send(std::move(request)); }
+  void send(wire::ManagerRequest request);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Returns when the last answered heartbeat was sent.
@@ -45,8 +45,14 @@ class ManagerConnection : private ManagerLink::Listener {
     TimePoint send_time;
   };
 
+  struct SentReport {
+    wire::ManagerRequest request;
+    TimePoint send_time;
+  };
+
   void handle_manager_connect() override;
   void handle_manager_response(wire::ManagerResponse response) override;
+  void drop_outdated_reports();
   void update_forwarding_policy();
   void handle_heartbeat_error(const Error& error);
   [[nodiscard]] Revision find_seen_revision(const wire::MapUpdate& update) const;
@@ -65,6 +71,8 @@ class ManagerConnection : private ManagerLink::Listener {
   uint64_t incarnation_ = 0;
   uint64_t last_request_id_ = 0;
   std::deque<SentHeartbeat> unanswered_heartbeats_;
+  // A new leader gets them after the first heartbeat, before the targets repeat them.
+  std::deque<SentReport> recent_failure_reports_;
   TimePoint heartbeat_time_ = TimePoint::min();
   std::string last_logged_error_;
   // From a connect until a snapshot: `map_.files` with the changes that precede that snapshot. A

@@ -84,13 +84,18 @@ std::optional<std::string> RevisionCheck::find_reason_to_wait(const ClusterMap& 
   }
   size_t expected_count = 0;
   size_t checked_count = 0;
+  size_t suspect_count = 0;
   for (const auto& [id, server] : map.targets) {
     if (!server.is_up() && !checked_servers_.contains(id)) continue;
     ++expected_count;
     checked_count += checked_servers_.count(id);
+    suspect_count += !checked_servers_.contains(id) && suspects_.contains(id);
   }
-  if (checked_count == expected_count || (is_warm_ && elapsed >= kWarmTimeout) ||
-      (2 * checked_count > expected_count && elapsed >= kMajorityTimeout) ||
+  const bool has_majority = 2 * checked_count > expected_count;
+  const bool are_others_suspect = has_majority && checked_count + suspect_count == expected_count;
+  if (checked_count == expected_count ||
+      (is_warm_ && (are_others_suspect || elapsed >= kWarmTimeout)) ||
+      (has_majority && elapsed >= kMajorityTimeout) ||
       (checked_count > 0 && elapsed >= kMinorityTimeout)) {
     return std::nullopt;
   }

@@ -39,6 +39,8 @@ class RevisionCheck {
 
   [[nodiscard]] bool is_warm() const { return is_warm_; }
   void record_server(ServerId server) { checked_servers_.insert(server); }
+  // Another server cannot reach `target`, so a warm takeover does not wait for it.
+  void record_suspect(TargetId target) { suspects_.insert(target); }
   // Returns why the leader must wait longer, `elapsed` after the start of its term, or nothing.
   [[nodiscard]] std::optional<std::string> find_reason_to_wait(const ClusterMap& map,
                                                                Duration elapsed) const;
@@ -47,6 +49,7 @@ class RevisionCheck {
   bool is_warm_;
   size_t initial_server_count_;
   std::set<ServerId> checked_servers_;
+  std::set<TargetId> suspects_;
 };
 
 }  // namespace seamfs
