@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "manager/etcd/summary_server.h"
 #include "manager/service/storage/keys.h"
@@ -33,6 +34,10 @@ uint64_t get_integer(const Json& document, const char* pointer) {
 }
 
 }  // namespace
+
+bool EtcdClusterClient::Entry::is_of(const EtcdMember& member) const {
+  return name.empty() ? peer_url == get_peer_url(member) : name == member.name;
+}
 
 MemberProbe EtcdClusterClient::probe_member(const EtcdMember& member) {
   return send_probe(member, kSummaryPath, false, 1);
@@ -96,6 +101,7 @@ Result<std::vector<EtcdClusterClient::Entry>> EtcdClusterClient::list_entries(
   std::vector<Entry> entries;
   for (const Json& member : *response) {
     entries.push_back({.id = member.at("id"),
+                       .name = member.value("name", ""),
                        .peer_url = member.at("peerURLs").at(0),
                        .is_learner = member.value("isLearner", false)});
   }
@@ -111,9 +117,10 @@ Result<std::vector<EtcdMember>> EtcdClusterClient::list_current_members() {
     // etcd requires the whole list, also with members that this manager's file does not have yet.
     std::vector<EtcdMember> members;
     for (const Entry& entry : *entries) {
-      const bool is_local = entry.peer_url == get_peer_url(options_.get_local_member());
+      const auto known = std::ranges::find_if(
+          options_.members, [&entry](const EtcdMember& member) { return entry.is_of(member); });
       members.push_back(
-          {.name = is_local ? options_.get_local_member().name : fmt::format("{:x}", entry.id),
+          {.name = known != options_.members.end() ? known->name : fmt::format("{:x}", entry.id),
            .peer_address = entry.peer_url.substr(kUrlScheme.size())});
     }
     return members;
@@ -155,7 +162,8 @@ Status EtcdClusterClient::prepare_rejoin() {
 Status EtcdClusterClient::remove_member(const EtcdMember& member) {
   const auto entries = list_entries(options_.get_local_member());
   SEAMFS_RETURN_IF_ERROR(entries);
-  const auto entry = std::ranges::find(*entries, get_peer_url(member), &Entry::peer_url);
+  const auto entry =
+      std::ranges::find_if(*entries, [&member](const Entry& other) { return other.is_of(member); });
   if (entry == entries->end()) return {};
   if (entries->size() <= compute_majority(options_.members.size())) {
     return make_error(EAGAIN, "only {} members are left", entries->size());
@@ -174,13 +182,41 @@ Status EtcdClusterClient::restore_local_vote(const EtcdMember& leader) {
   const auto entries = list_entries(leader);
   SEAMFS_RETURN_IF_ERROR(entries);
   const std::string url = get_peer_url(options_.get_local_member());
-  if (const auto entry = std::ranges::find(*entries, url, &Entry::peer_url);
-      entry != entries->end()) {
-    if (!entry->is_learner) return {};
-    SEAMFS_RETURN_IF_ERROR(remove_entry(leader, *entry));
+  for (const Entry& entry : *entries) {
+    if (!entry.is_of(options_.get_local_member())) continue;
+    if (!entry.is_learner) return update_local_address(leader);
+    SEAMFS_RETURN_IF_ERROR(remove_entry(leader, entry));
   }
   return send_change(leader, "/v3/cluster/member/add",
                      Json::object({{"peerURLs", Json::array({url})}}));
+}
+
+Status EtcdClusterClient::update_local_address(const EtcdMember& recipient) {
+  const auto entries = list_entries(recipient);
+  SEAMFS_RETURN_IF_ERROR(entries);
+  const EtcdMember& member = options_.get_local_member();
+  const std::string url = get_peer_url(member);
+  for (const Entry& entry : *entries) {
+    if (!entry.is_of(member) || entry.peer_url == url) continue;
+    SEAMFS_RETURN_IF_ERROR(send_change(
+        recipient, "/v3/cluster/member/update",
+        Json::object({{"ID", std::to_string(entry.id)}, {"peerURLs", Json::array({url})}})));
+    spdlog::info("{} has moved from {} to {}", member.name, entry.peer_url, url);
+  }
+  return {};
+}
+
+std::vector<std::string> EtcdClusterClient::list_outdated_addresses() {
+  std::vector<std::string> descriptions;
+  for (const Entry& entry :
+       list_entries(options_.get_local_member()).value_or(std::vector<Entry>())) {
+    for (const EtcdMember& member : options_.members) {
+      if (!entry.is_of(member) || entry.peer_url == get_peer_url(member)) continue;
+      descriptions.push_back(
+          fmt::format("{} at {} instead of {}", member.name, entry.peer_url, get_peer_url(member)));
+    }
+  }
+  return descriptions;
 }
 
 Status EtcdClusterClient::clear_space_alarms(const EtcdMember& member) {

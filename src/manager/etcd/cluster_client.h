@@ -41,14 +41,22 @@ class EtcdClusterClient {
   Status prepare_rejoin();
   // Removes `member` from etcd's membership, until it rejoins. Requires that the local one serves.
   Status remove_member(const EtcdMember& member);
+  // Gives the local member its configured peer address in the membership, through `recipient`.
+  Status update_local_address(const EtcdMember& recipient);
+  // Describes each member that the local one, which must run, dials at another address than the
+  // configured one.
+  std::vector<std::string> list_outdated_addresses();
 
   Status clear_space_alarms(const EtcdMember& member);
 
  private:
   struct Entry {
     uint64_t id = 0;
+    std::string name;  // Empty until the member has started.
     std::string peer_url;
     bool is_learner = false;
+
+    [[nodiscard]] bool is_of(const EtcdMember& member) const;
   };
 
   MemberProbe send_probe(const EtcdMember& member, std::string_view summary_path, bool was_stopped,

@@ -102,9 +102,9 @@ std::vector<std::string> MemberProcess::list_arguments(
   }
   std::vector<std::string> arguments = {
       options_.executable, get_data_argument(), "--name=" + member.name,
-      "--listen-client-urls=https://" + member.client_address,
+      "--listen-client-urls=https://" + options_.get_listen_address(member.client_address),
       "--advertise-client-urls=https://" + member.client_address,
-      "--listen-peer-urls=https://" + member.peer_address,
+      "--listen-peer-urls=https://" + options_.get_listen_address(member.peer_address),
       "--initial-advertise-peer-urls=https://" + member.peer_address,
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
@@ -116,6 +116,8 @@ std::vector<std::string> MemberProcess::list_arguments(
       "--quota-backend-bytes=-1", "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=30s", "--snapshot-count=5000", "--max-snapshots=2",
       "--max-wals=2", "--logger=zap", "--log-outputs=stderr",
+      // A peer's source address need not be in its certificate, which only managers have.
+      "--experimental-peer-skip-client-san-verification",
       // At the level "warn", etcd logs the certificate name of every gateway request.
       "--log-level=error"};
   for (const char* prefix : {"--", "--peer-"}) {

@@ -1,10 +1,21 @@
 #include "manager/etcd/options.h"
 
+#include <arpa/inet.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "shared/common/address.h"
+
 namespace seamfs {
+
+std::string EtcdOptions::get_listen_address(const std::string& address) const {
+  const auto parsed = parse_address(address);
+  if (in_addr ip_address{}; !parsed || inet_pton(AF_INET, parsed->host.c_str(), &ip_address) == 1) {
+    return address;
+  }
+  return fmt::format("{}:{}", listen_host, parsed->port);
+}
 
 Status validate_options(const EtcdOptions& options) {
   if (options.member_index >= options.members.size()) {

@@ -122,7 +122,8 @@ std::optional<DataSummary> decode_summary(const Json& document) try {
 
 Result<std::unique_ptr<SummaryServer>> SummaryServer::start(const EtcdOptions& options,
                                                             const DataSummary& data) try {
-  const auto address = parse_address(options.get_local_member().client_address);
+  const auto address =
+      parse_address(options.get_listen_address(options.get_local_member().client_address));
   SEAMFS_RETURN_IF_ERROR(address);
   const tcp::endpoint endpoint(asio::ip::make_address(address->host), address->port);
   return std::make_unique<AsioSummaryServer>(options, endpoint, data);

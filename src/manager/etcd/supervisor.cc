@@ -117,6 +117,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
     std::set<size_t> missing_peers;  // Unreachable at every probe since the start.
     for (size_t index = 0; index < peers.size(); ++index) missing_peers.insert(index);
     std::optional<uint64_t> verified_sequence;
+    bool is_address_current = false;
     while (sleep_unless_stopped(stop_, kPollInterval)) {
       if (!process_.is_running()) {
         return spdlog::warn("{} has exited; see {}", get_name(), options_.log_file.string());
@@ -127,6 +128,9 @@ class ThreadedSupervisor : public EtcdSupervisor {
       const bool was_serving = own.revision.has_value();
       const auto head = client_.read_head(options_.get_local_member());
       if (has_damaged_head(head, peers)) return discard_database();
+      if (head && !is_address_current) {
+        is_address_current = client_.update_local_address(options_.get_local_member()).has_value();
+      }
       record_service(head, own);
       record_applied_revision(head, peers, own);
       record_progress(was_serving, progress, own);
@@ -140,6 +144,7 @@ class ThreadedSupervisor : public EtcdSupervisor {
       if ((own.revision || !was_serving) && should_stop(own, peers, get_time())) {
         if (!own.has_served && !own.is_catching_up) {
           start_allowance_ = compute_next_allowance(allowance, peers);
+          log_outdated_addresses();
         }
         return stop_member(own.revision ? "another member has newer data" : "it has no quorum",
                            peers);
@@ -160,6 +165,15 @@ class ThreadedSupervisor : public EtcdSupervisor {
       own.service_time = std::max(own.service_time, get_time());
     }
     progress.activity = activity;
+  }
+
+  void log_outdated_addresses() {
+    const std::vector<std::string> addresses = client_.list_outdated_addresses();
+    if (addresses.empty()) return;
+    spdlog::error(
+        "etcd's data has {}, and only a quorum can change that. Restore the previous addresses, or "
+        "move every manager's etcd directory aside and run `seamfs recover ADMIN_FILE`.",
+        fmt::join(addresses, ", "));
   }
 
   void stop_member(std::string_view reason, const std::vector<PeerState>& peers) {

@@ -3,6 +3,9 @@
 #include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <array>
 
 #include "shared/common/durable_file.h"
 #include "shared/rpc/openssl_support.h"
@@ -158,6 +161,31 @@ Result<CertificateDescription> read_certificate_file(const std::filesystem::path
   const auto role = rpc::get_certificate_role(**certificate);
   SEAMFS_RETURN_IF_ERROR(role);
   return CertificateDescription{*role, rpc::get_certificate_info(**certificate)};
+}
+
+Result<std::vector<std::string>> read_certificate_hosts(const std::filesystem::path& path) {
+  const auto certificate = rpc::read_certificate(path);
+  SEAMFS_RETURN_IF_ERROR(certificate);
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(certificate->get(), NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  std::vector<std::string> hosts;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const void* value = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type);
+    if (type != GEN_DNS && type != GEN_IPADD) continue;
+    const unsigned char* bytes = ASN1_STRING_get0_data(static_cast<const ASN1_STRING*>(value));
+    const size_t size = ASN1_STRING_length(static_cast<const ASN1_STRING*>(value));
+    if (type == GEN_DNS) {
+      hosts.emplace_back(bytes, bytes + size);
+    } else if (size == sizeof(in_addr) || size == sizeof(in6_addr)) {
+      std::array<char, INET6_ADDRSTRLEN> text{};
+      hosts.emplace_back(
+          inet_ntop(size == sizeof(in_addr) ? AF_INET : AF_INET6, bytes, text.data(), text.size()));
+    }
+  }
+  return hosts;
 }
 
 }  // namespace seamfs

@@ -37,5 +37,7 @@ struct CertificateDescription {
 
 // Does not verify the certificate.
 Result<CertificateDescription> read_certificate_file(const std::filesystem::path& path);
+// Returns the host names and IP addresses of CertificateRequest::hosts.
+Result<std::vector<std::string>> read_certificate_hosts(const std::filesystem::path& path);
 
 }  // namespace seamfs

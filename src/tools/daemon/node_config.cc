@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "shared/common/address.h"
 #include "shared/config/failure_settings.h"
 #include "shared/config/manager_counts.h"
 #include "shared/config/setting_bounds.h"
@@ -117,6 +118,9 @@ void read_manager_config(SettingsReader& settings, ManagerConfig& config) {
 
   read_etcd_options(settings, config.etcd);
   config.etcd.member_index = manager.index;
+  if (const auto address = parse_address(manager.listen_address)) {
+    config.etcd.listen_host = address->host;
+  }
   config.etcd.cluster_id = manager.cluster_id;
   config.transport.tls = read_tls_files(settings, "tls");
   config.metrics_address = settings.get_address("metrics_address");

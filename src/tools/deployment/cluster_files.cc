@@ -128,12 +128,13 @@ class ClusterFileWriter {
   // Issues a certificate into the directory request.name, and sets `key` in `table` to the
   // paths, relative to `base_directory`.
   Status add_certificate(const std::string& authority, CertificateRequest request,
-                         const fs::path& base_directory, const char* key, toml::table& table) {
+                         const fs::path& base_directory, const char* key, toml::table& table,
+                         bool is_outdated = false) {
     const fs::path output = directory_ / request.name;
     const TlsFiles files{output / (authority + "-authority.pem"), output / (authority + ".pem"),
                          output / (authority + ".key")};
     // Deleting seamfs.pem renews all of a node's certificates, so that file is issued last.
-    if (options_.renews_certificates || !fs::exists(files.certificate) ||
+    if (is_outdated || options_.renews_certificates || !fs::exists(files.certificate) ||
         !fs::exists(output / "seamfs.pem")) {
       request.validity_days = static_cast<int>(spec_.certificate_days);
       SEAMFS_RETURN_IF_ERROR(issue_certificate(get_authority(authority), request, files));
@@ -209,10 +210,15 @@ class ClusterFileWriter {
     if (spec_.min_stripe_kib != 0) table.insert("min_stripe_kib", spec_.min_stripe_kib);
     if (spec_.span_mib != 0) table.insert("span_mib", spec_.span_mib);
     if (spec_.index_group_count != 0) table.insert("index_group_count", spec_.index_group_count);
-    // etcd's JSON gateway connects to its own member through the loopback address.
-    SEAMFS_RETURN_IF_ERROR(
-        add_certificate("etcd", {manager.name, Role::kManager, {manager.host, "127.0.0.1"}},
-                        directory_ / manager.name, "etcd_tls", table));
+    // etcd's JSON gateway connects to its own member through the loopback address. Its peers dial
+    // a previous host until a quorum has changed the membership.
+    std::vector<std::string> hosts = read_certificate_hosts(directory_ / manager.name / "etcd.pem")
+                                         .value_or(std::vector<std::string>{"127.0.0.1"});
+    const bool is_host_new = std::ranges::count(hosts, manager.host) == 0;
+    if (is_host_new) hosts.push_back(manager.host);
+    SEAMFS_RETURN_IF_ERROR(add_certificate("etcd", {manager.name, Role::kManager, hosts},
+                                           directory_ / manager.name, "etcd_tls", table,
+                                           is_host_new));
     return write_node(manager, Role::kManager, std::move(table));
   }
 

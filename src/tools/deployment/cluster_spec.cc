@@ -107,9 +107,12 @@ class SpecParser {
     ManagerSpec manager;
     manager.name = fmt::format("manager-{}", spec_.managers.size());
     read_node(table, 7400, manager);
-    if (in_addr address{}; inet_pton(AF_INET, manager.host.c_str(), &address) != 1) {
-      table.reject("host", fmt::format("is {}; etcd needs a manager's IPv4 address",
-                                       quote_bytes(manager.host)));
+    if (in_addr address{}; inet_pton(AF_INET, manager.host.c_str(), &address) != 1 &&
+                           inet_pton(AF_INET, manager.listen_host.c_str(), &address) != 1) {
+      table.reject(
+          "listen_host",
+          fmt::format("is {}; a manager with a host name needs an IPv4 address for etcd to bind",
+                      quote_bytes(manager.listen_host)));
     }
     manager.etcd_client_port = read_port(table, "etcd_client_port", manager.host, manager.port + 2);
     manager.etcd_peer_port = read_port(table, "etcd_peer_port", manager.host, manager.port + 3);
