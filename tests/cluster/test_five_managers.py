@@ -6,9 +6,10 @@ import shutil
 import subprocess
 
 import pytest
-from local_cluster import SEAMFS, kill_while_replicated, run_seamfs, wait_until
+from local_cluster import SEAMFS, kill_while_replicated, pause_processes, run_seamfs, wait_until
 from test_configuration import assert_one_line_error
 from test_metadata_recovery import (
+    count_log_messages,
     delete_etcd_directories,
     read_file,
     run_recovery,
@@ -77,6 +78,20 @@ def test_survey_continues_without_two_managers_and_a_server(private_cluster, tmp
     # One of them rejoins while the other stays away.
     cluster.start_node(f"manager-{leader}")
     wait_for_members(cluster, lost_indexes[1:])
+
+
+@pytest.mark.realtime
+def test_first_successor_keeps_its_term_beside_two_silent_members(private_cluster):
+    cluster = private_cluster
+    cluster.start("--servers", 3, "--managers", 5)
+    wait_for_members(cluster)
+    leader = cluster.get_status()["leading_manager"]
+    nodes = list_control_nodes({0, leader or 1})
+    cluster.allow_failures(*nodes)
+    term_count = count_log_messages(cluster, "manager-*", " leads: term=")
+    with pause_processes([cluster.get_process_id(node) for node in nodes]):
+        write_file(cluster, "/file", b"saved")
+        assert count_log_messages(cluster, "manager-*", " leads: term=") == term_count + 1
 
 
 def test_old_and_empty_disks_of_two_managers_lose_nothing(private_cluster):

@@ -24,6 +24,9 @@ constexpr size_t kMaxTimeoutFactor = 4;
 // A copy that is not needed gets less time, and is left alone for a while after a failure.
 constexpr int kOptionalTimeoutDivisor = 3;
 constexpr Duration kOptionalRetryDelay = 10s;
+// Together below kTakeoverTimeout, and the first is above the interval of a leader's commits.
+constexpr Duration kStalledHeadAge = 500ms;
+constexpr Duration kProbeTimeout = 500ms;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -72,7 +75,33 @@ class EtcdStore : public MetadataStore {
       runtime_.run_exclusive(
           [result = send_transaction(call.transaction),
            callback = std::move(call.callback)]() mutable { callback(std::move(result)); });
+      probe_members_before_takeover();
       lock.lock();
+    }
+  }
+
+  // The leading manager may have been lost with its host, and with others. A successor that first
+  // waited for each of their members would lose its term before it had loaded the state.
+  void probe_members_before_takeover() {
+    if (!std::exchange(is_probe_due_, false)) return;
+    std::vector<std::jthread> threads;
+    threads.reserve(members_.size());
+    for (Member& member : members_) {
+      threads.emplace_back([&member] {
+        const auto reply =
+            member.client.send_transaction({.reads = {{keys::kHead}}}, kProbeTimeout);
+        if (!reply && reply.error().code == ETIMEDOUT) member.failure_time = get_time();
+      });
+    }
+  }
+
+  void record_polled_head(const std::string& head) {
+    if (head != polled_head_) {
+      polled_head_ = head;
+      probe_time_ = get_time() + kStalledHeadAge;
+    } else if (get_time() >= probe_time_) {
+      probe_time_ = TimePoint::max();
+      is_probe_due_ = true;
     }
   }
 
@@ -118,6 +147,7 @@ class EtcdStore : public MetadataStore {
     const bool reads_only_head = std::ranges::all_of(transaction.reads, [](const RangeRead& read) {
       return read.begin == keys::kHead && read.end.empty();
     });
+    if (reads_only_head && transaction.is_read_only()) record_polled_head(head);
     if (reads_only_head || has_lost_guard(transaction, head)) return {};
 
     const auto differing_keys = compare_copies(transaction.reads, results, head);
@@ -208,6 +238,9 @@ class EtcdStore : public MetadataStore {
   std::vector<Member> members_;
   size_t member_index_;
   size_t timeout_count_ = 0;  // Since the last success.
+  std::string polled_head_;
+  TimePoint probe_time_ = TimePoint::max();  // If polled_head_ is unchanged until then.
+  bool is_probe_due_ = false;
 
   std::mutex mutex_;
   std::condition_variable_any has_calls_;
