@@ -52,6 +52,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [The primary's lease table](decisions/lease-table.md)
 - [Assumptions about libraries and the kernel](decisions/library-assumptions.md)
 - [Lookups and read-ahead](decisions/lookups-and-read-ahead.md)
+- [Managers move by name](decisions/manager-addresses.md)
 - [One job for each class of servers and sessions](decisions/manager-classes.md)
 - [Where the manager keeps its state](decisions/manager-state.md)
 - [Metadata backup and recovery](decisions/metadata-backup.md)
@@ -102,6 +103,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [One stripe maintainer](decisions/stripe-maintainer.md)
 - [Repair of stripes](decisions/stripe-repair.md)
 - [Holes and the end of the file](decisions/tail-lease.md)
+- [A takeover waits for no dead server or etcd member](decisions/takeover-time.md)
 - [The disk as the unit of storage](decisions/targets.md)
 - [Verified index scans](decisions/verified-scans.md)
 - [How a stalled writer is found](decisions/watching-writers.md)

@@ -35,7 +35,7 @@ the same cluster reached when overdriven. The fault always takes the primary of 
 | 24 in 6 racks | A rack | 0.58 s, 0.96 | 0.98 s, 0.92 | 2.13 s, 0.81 | 2.22 s, 0.80 |
 | 24 in 4 racks | A rack | 0.63 s, 0.95 | 1.03 s, 0.91 | 2.16 s, 0.80 | 2.25 s, 0.79 |
 
-With the leading manager, the targets of 2 s and 0.9 are missed: its successor waits 1.5 s before any failover can begin. The racks rewrote no byte.
+With the leading manager, the targets of 2 s and 0.9 are missed: its successor waits 1.5 s before any failover can begin ([later figures](takeover-time.md)). The racks rewrote no byte.
 The 16 servers rewrote up to 78 kB, about one stripe, while they rebuilt 13 MB.
 
 A tester logged each rewrite in four seeds at 4,000 records a second, which counted 137 to 248 kB. Most were inline bytes that became stripes, which the same
