@@ -36,8 +36,8 @@ new format, or more than k sources.
 | 80 | 3.50 | 1/32.6 | 3.1 s | 1.3 | 10.0 |
 | 120 | 5.06 | 1/34.6 | 2.0 s | 1.2 | 11.3 |
 
-The last two miss 1/26, so the test fails there. The lost disk has the same bytes in every row, and the task count starts at one and rises by 6% every 250 ms. These short repairs
-therefore probably measure their start. That is not verified: it needs more stored data. With disjoint sets, 40 servers had 1.31 MB/s.
+The last two missed 1/26. The lost disk has the same bytes in every row, and the task count starts at one and rises by 6% every 250 ms. These short repairs
+therefore probably measure their start. [Longer ones](../measurements/repair-on-machines.md#from-20-to-120-simulated-servers) confirm that. With disjoint sets, 40 servers had 1.31 MB/s.
 
 ## The share
 
@@ -62,6 +62,7 @@ repair on 14 simulated servers, one of which has a slower link. Each figure is o
 | 1/30 | 19.4 | 53.1 | 32.6 |
 
 The empty Gets were not kept. They also lowered the share of the links from 0.40 to 0.35 after the loss of two servers under a saturating survey.
+Chains now [leave out the holders that delayed earlier ones](../measurements/repair-on-machines.md#the-changes).
 
 ## The demoted server
 

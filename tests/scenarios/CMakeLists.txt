@@ -41,6 +41,8 @@ seamfs_add_rule_test(resync.changes scenario_test
                      LargeFileResyncTest.ListsOnlyTheFirstPageAndTheChangedRegion)
 seamfs_add_rule_test(repair.partial_sums scenario_test
                      RepairCostTest.NoServerReceivesMoreThanOneFragmentForARebuild)
+seamfs_add_rule_test(repair.fastest_holders scenario_test
+                     RepairLinkTest.SlowHolderIsLeftOutOfTheChains)
 seamfs_add_rule_test(repair.file_digests scenario_test
                      RepairCostTest.RestartListsNoFragmentOfACompleteFile)
 seamfs_add_rule_test(repair.rising_share scenario_test

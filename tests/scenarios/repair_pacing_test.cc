@@ -139,8 +139,11 @@ class RepairLinkTest : public RepairPacingTest {
   static constexpr double kLinkBytesPerSecond = 3'200'000;
   static constexpr uint64_t kFragmentBytes = 5 * kKiB;
 
-  explicit RepairLinkTest(size_t server_count = 14, uint32_t data_count = 8)
-      : RepairPacingTest(make_link_options(server_count, data_count)), data_count(data_count) {
+  explicit RepairLinkTest(size_t server_count = 14, uint32_t data_count = 8,
+                          const NetworkOptions& network = {.min_latency = 900us,
+                                                           .max_latency = 1100us})
+      : RepairPacingTest(make_link_options(server_count, data_count, network)),
+        data_count(data_count) {
     batch_bytes = data_count * kFragmentBytes;
     for (size_t index = 0; index < server_count; ++index) {
       cluster.get_fabric().set_link_rates(get_server_name(index), kLinkBytesPerSecond,
@@ -148,15 +151,15 @@ class RepairLinkTest : public RepairPacingTest {
     }
   }
 
-  static ClusterOptions make_link_options(size_t server_count, uint32_t data_count) {
+  static ClusterOptions make_link_options(size_t server_count, uint32_t data_count,
+                                          const NetworkOptions& network) {
     ClusterOptions options = make_options();
     options.server_count = server_count;
     options.client_count = 2 * server_count;
     options.manager.group_count = server_count;
     options.manager.stripes.max_data_count = data_count;
     options.manager.replacement_timeout = 2s;
-    options.network.min_latency = 900us;
-    options.network.max_latency = 1100us;
+    options.network = network;
     options.disk.write_bytes_per_second = 0;
     return options;
   }
@@ -215,7 +218,8 @@ class RepairLinkTest : public RepairPacingTest {
     return repair;
   }
 
-  void verify_repair_under_survey(Duration fill_duration) {
+  // `min_efficiency` is a share of the limit of a decoding that transfers data_count + 1 fragments.
+  void verify_repair_under_survey(Duration fill_duration, double min_efficiency = 0.5) {
     const double peak_rate = fill_cluster(fill_duration);
     max_rate = 0.6 * peak_rate;
     run_survey_for(1s);
@@ -225,8 +229,7 @@ class RepairLinkTest : public RepairPacingTest {
     fmt::print("peak_rate={:.0f} healthy_p99={}\n", peak_rate, format_time(healthy_p99_latency));
     const Repair repair = repair_lost_servers({6});
     EXPECT_TRUE(cluster.is_fully_replicated());
-    // Half of the limit of a decoding that transfers data_count + 1 fragments.
-    EXPECT_GE(repair.leftover_share, 0.5 / (data_count + 1));
+    EXPECT_GE(repair.leftover_share, min_efficiency / (data_count + 1));
     EXPECT_GE(repair.survey_rate, 0.97 * max_rate);
     EXPECT_LE(repair.p99_latency, 2 * healthy_p99_latency);
     max_rate = -1;
@@ -258,17 +261,39 @@ TEST_F(RepairLinkTest, StripesThatLackTwoFragmentsTakeMoreFromASaturatingSurvey)
   EXPECT_GE(repair_lost_servers({5, 6}, 3s).link_share, 0.31);
 }
 
+TEST_F(RepairLinkTest, SlowHolderIsLeftOutOfTheChains) {
+  fill_cluster(1s);
+  max_rate = -1;
+  cluster.get_fabric().set_link_rates(get_server_name(9), kLinkBytesPerSecond / 4,
+                                      kLinkBytesPerSecond / 4);
+  EXPECT_GE(repair_lost_servers({5}).link_share, 0.35);
+}
+
+// As on busy virtual machines, whose delays are long and uneven although their links have room.
+class NoisyRepairTest : public RepairLinkTest {
+ protected:
+  NoisyRepairTest()
+      : RepairLinkTest(14, 8,
+                       {.min_latency = 1ms, .max_latency = 15ms, .stall_probability = 0.01}) {}
+};
+
+// It reaches 0.46, and 0.15 if every long transfer lowers the task count.
+TEST_F(NoisyRepairTest, LongTransfersDoNotHoldRepairAtItsMinimum) {
+  verify_repair_under_survey(4s, /*min_efficiency=*/0.33);
+}
+
 class RepairScaleTest : public RepairLinkTest, public testing::WithParamInterface<size_t> {
  protected:
   RepairScaleTest() : RepairLinkTest(GetParam(), /*data_count=*/12) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(ServerCount, RepairScaleTest, testing::Values(20, 40, 80, 120));
+INSTANTIATE_TEST_SUITE_P(OverlappingSets, RepairScaleTest, testing::Values(40));
+// These take minutes. Run them with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_ServerCount, RepairScaleTest, testing::Values(20, 80, 120));
 
-// Takes minutes. Run it with --gtest_also_run_disabled_tests.
-TEST_P(RepairScaleTest, DISABLED_RateGrowsWithTheServerCount) {
-  verify_repair_under_survey(2s);
-  repair_lost_servers({5});
+// More servers get more bytes each, or their short repair would mostly measure its start.
+TEST_P(RepairScaleTest, RateGrowsWithTheServerCount) {
+  verify_repair_under_survey(std::max<Duration>(2s, 50ms * GetParam()));
 }
 
 }  // namespace

@@ -17,10 +17,12 @@ constexpr Duration kLateTime = std::chrono::seconds(1);
 // Owned by the callback of its pending read.
 class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
  public:
-  FragmentDecoding(Runtime& runtime, stripe::FragmentClient& client, FragmentRebuild rebuild,
+  FragmentDecoding(Runtime& runtime, stripe::FragmentClient& client,
+                   HolderDelayTable& holder_delays, FragmentRebuild rebuild,
                    const FetchedManifest& fetched, Callback<ExtentList> callback)
       : runtime_(runtime),
         client_(client),
+        holder_delays_(holder_delays),
         rebuild_(std::move(rebuild)),
         manifest_extent_(fetched.extent),
         callback_(std::move(callback)) {
@@ -47,8 +49,9 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
         continue;
       }
       indexes.push_back(index);
+      chain_.push_back(rebuild_.sources.at(position));
       auto& term = *terms.Add();
-      term.set_holder(rebuild_.sources.at(position));
+      term.set_holder(chain_.back());
       term.set_index(index);
     }
     if (indexes.size() < rebuild_.shape.data_count || !SEAMFS_RULE("repair.partial_sums")) {
@@ -59,15 +62,16 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
       terms[index].set_coefficient(coefficients[index]);
     }
     request.mutable_sum()->set_byte_count(fragment_bytes_);
-    request_sum(client_, std::move(request),
+    request_sum(runtime_, client_, std::move(request),
                 std::bind_front(&FragmentDecoding::handle_sum, shared_from_this()));
   }
 
  private:
   // A chain cannot tell which of its fragments is wrong, or bypass a holder.
-  void handle_sum(const Result<ExtentList>& sum) {
+  void handle_sum(const Result<PartialSum>& sum) {
     if (sum) {
-      const Buffer bytes = concatenate_extents(*sum);
+      holder_delays_.record_chain(chain_, sum->elapsed_times);
+      const Buffer bytes = concatenate_extents(sum->extents);
       if (stripe::verify_checksums(bytes, 0, checksums_) || !SEAMFS_RULE("S4.sum")) {
         return handle_bytes({.range = {0, fragment_bytes_}, .checksums = checksums_}, bytes);
       }
@@ -128,25 +132,28 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
 
   Runtime& runtime_;
   stripe::FragmentClient& client_;
+  HolderDelayTable& holder_delays_;
   const FragmentRebuild rebuild_;
   const Extent manifest_extent_;
   Callback<ExtentList> callback_;
   uint64_t fragment_bytes_ = 0;
   stripe::RangeChecksums checksums_;                    // Empty for parity.
   std::vector<stripe::RangeChecksums> data_checksums_;  // Only for parity.
+  std::vector<TargetId> chain_;
   ExtentList extents_;
 };
 
 }  // namespace
 
 void rebuild_fragment(Runtime& runtime, stripe::FragmentClient& client,
-                      const FragmentRebuild& rebuild, Callback<ExtentList> callback) {
+                      HolderDelayTable& holder_delays, const FragmentRebuild& rebuild,
+                      Callback<ExtentList> callback) {
   fetch_manifest(client, rebuild.address, rebuild.sources,
-                 [&runtime, &client, rebuild,
+                 [&runtime, &client, &holder_delays, rebuild,
                   callback = std::move(callback)](const Result<FetchedManifest>& fetched) mutable {
                    if (!fetched) return callback(std::unexpected(fetched.error()));
-                   std::make_shared<FragmentDecoding>(runtime, client, rebuild, *fetched,
-                                                      std::move(callback))
+                   std::make_shared<FragmentDecoding>(runtime, client, holder_delays, rebuild,
+                                                      *fetched, std::move(callback))
                        ->start_decoding();
                  });
 }

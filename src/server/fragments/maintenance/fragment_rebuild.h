@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/fragments/maintenance/holder_delay_table.h"
 #include "shared/stripe/fragment_client.h"
 
 namespace seamfs::fragments {
@@ -15,6 +16,7 @@ struct FragmentRebuild {
 // Copies or decodes a fragment, and returns its extents as its writer stored them. A data fragment
 // is verified against the manifest. `callback` runs after this call has returned.
 void rebuild_fragment(Runtime& runtime, stripe::FragmentClient& client,
-                      const FragmentRebuild& rebuild, Callback<ExtentList> callback);
+                      HolderDelayTable& holder_delays, const FragmentRebuild& rebuild,
+                      Callback<ExtentList> callback);
 
 }  // namespace seamfs::fragments

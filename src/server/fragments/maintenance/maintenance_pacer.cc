@@ -21,16 +21,22 @@ constexpr double kToleranceMicroseconds = 3000;  // Added to both latencies.
 constexpr Duration kUpdateInterval = 250ms;
 constexpr double kMaxSlowdown = 1.6;
 constexpr double kMinTasksPerMember = 1;
-// The latencies follow an overload only after a second or so.
-constexpr double kMaxGrowthWithWriters = 1.06;
+// The latencies follow an overload only after a second or so. The limit is the same in both
+// directions, or noise would lower the count.
+constexpr double kMaxGrowthWithWriters = 1.2;
 constexpr double kMaxGrowthBelowShare = 1.5;
-// Longer transfers wait in queues, unless there are so few that they are merely slow.
-constexpr Duration kMaxTransferTime = 20ms;
-constexpr Duration kMaxTransferTimeWithWriters = 12ms;
-constexpr uint32_t kMinTransferCount = 4;  // One after the other, in each task.
+// Shorter transfers wait in no long queue.
+constexpr double kShortTransferSeconds = 0.020;
+constexpr double kShortTransferSecondsWithWriters = 0.012;
+// Nor do longer ones that took nearly as long among few tasks, unless writers saturate the members.
+constexpr double kMaxQueueingRatio = 1.5;
+constexpr double kMaxSlowdownWithLongTransfers = 1.12;
+constexpr double kUnqueuedSampleWeight = 0.25;
+constexpr double kMaxUnqueuedCountRatio = 1.32;  // Up to this multiple of the counts below.
 constexpr double kUnqueuedTasksPerMember = 4;
 constexpr double kUnqueuedTasksWithWriters = 1.5;
 constexpr double kMaxTasksPerMember = 32;
+constexpr uint32_t kMinTransferCount = 4;  // One after the other, in each task.
 
 // Returns the bytes that the repair of `stripe` may transfer for each byte that writers store.
 double get_guaranteed_share(const ListedStripe& stripe) {
@@ -96,26 +102,43 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
     interval_.guaranteed_rate_sum +=
         get_guaranteed_share(task.stripe) * result.put_bytes_per_second();
   }
-  interval_.transfer_time_sum += duration / std::max(transfer_count, kMinTransferCount);
+  interval_.transfer_seconds_sum += duration / 1.0s / std::max(transfer_count, kMinTransferCount);
   if (now >= interval_.start_time + kUpdateInterval) update_task_count(member_count, now);
+}
+
+double MaintenancePacer::compute_growth(const Interval& interval) const {
+  const double seconds = interval.get_transfer_seconds();
+  const double queueing_growth = kMaxQueueingRatio * unqueued_seconds_ / seconds;
+  if (interval.slowdown_count == 0) {
+    return std::max(
+        std::clamp(std::max(kShortTransferSeconds / seconds, queueing_growth), 0.75, 2.0),
+        kUnqueuedTasksPerMember / tasks_per_member_);
+  }
+  const double slowdown = interval.slowdown_sum / interval.slowdown_count;
+  const double growth =
+      std::max({kShortTransferSecondsWithWriters / seconds,
+                std::min(queueing_growth, kMaxSlowdownWithLongTransfers / slowdown),
+                kUnqueuedTasksWithWriters / tasks_per_member_});
+  return std::min(std::clamp(growth, 1 / kMaxGrowthWithWriters, kMaxGrowthWithWriters),
+                  kMaxSlowdown / slowdown);
 }
 
 void MaintenancePacer::update_task_count(double member_count, TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
-  double count = tasks_per_member_ / 2;
-  if (interval.has_reached_limit) {
-    const std::chrono::duration<double> mean_time =
-        interval.transfer_time_sum / interval.task_count + 1us;
-    const Duration max_time =
-        interval.slowdown_count > 0 ? kMaxTransferTimeWithWriters : kMaxTransferTime;
-    count =
-        std::max(tasks_per_member_ * std::clamp(max_time / mean_time, 0.75, 2.0),
-                 interval.slowdown_count > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember);
+  const double unqueued_count =
+      interval.slowdown_count > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember;
+  if (interval.repair_count == 0) {
+    if (!interval.has_reached_limit) unqueued_seconds_ = 0;
+  } else if (unqueued_seconds_ == 0) {
+    unqueued_seconds_ = interval.get_transfer_seconds();
+  } else if (tasks_per_member_ < unqueued_count * kMaxUnqueuedCountRatio) {
+    unqueued_seconds_ =
+        std::lerp(unqueued_seconds_, interval.get_transfer_seconds(), kUnqueuedSampleWeight);
   }
-  if (interval.slowdown_count > 0) {
-    const double factor = kMaxSlowdown * interval.slowdown_count / interval.slowdown_sum;
-    count = std::min(count, tasks_per_member_ * std::min(factor, kMaxGrowthWithWriters));
-  }
+  // A repair keeps its count while it waits for a listing or for its next pass.
+  const double unused_factor = interval.repair_count > 0 ? 1 : 0.5;
+  double count =
+      tasks_per_member_ * (interval.has_reached_limit ? compute_growth(interval) : unused_factor);
   if (interval.has_reached_limit && interval.repair_count > 0) {
     const double guaranteed_bytes = interval.guaranteed_rate_sum / interval.repair_count *
                                     member_count * ((now - interval.start_time) / 1.0s);

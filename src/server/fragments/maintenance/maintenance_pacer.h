@@ -37,7 +37,7 @@ class ByteRateMonitor {
 
 // Decides how many maintenance tasks of a set run at a time. The count falls while tasks queue or
 // the writers are slowed down, but rises while repair has less than its guaranteed share of the
-// bytes that the members transfer. See journal/decisions/repair-in-partial-sums.md.
+// bytes that the members transfer. See journal/measurements/repair-on-machines.md.
 class MaintenancePacer {
  public:
   // `member_count` is the number of members whose capacity this set may use.
@@ -52,17 +52,25 @@ class MaintenancePacer {
     TimePoint start_time;
     bool has_reached_limit = false;
     int task_count = 0;
-    Duration transfer_time_sum{};
+    double transfer_seconds_sum = 0;
     int slowdown_count = 0;
     double slowdown_sum = 0;
     int repair_count = 0;
     double repair_bytes = 0;         // That the links have carried.
     double guaranteed_rate_sum = 0;  // Of one member, in bytes per second.
+
+    // Returns the mean time of a transfer, which is positive.
+    [[nodiscard]] double get_transfer_seconds() const {
+      return transfer_seconds_sum / task_count + 1e-6;
+    }
   };
 
   void update_task_count(double member_count, TimePoint now);
+  // Returns the factor for the task count that the delays of `interval` allow.
+  [[nodiscard]] double compute_growth(const Interval& interval) const;
 
   double tasks_per_member_ = 1;
+  double unqueued_seconds_ = 0;  // The mean time of a transfer among few tasks, or 0 if unknown.
   Interval interval_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/fragments/maintenance/partial_sum.h"
 #include "server/fragments/maintenance/stripe_task.h"
 #include "server/fragments/service/fragment_listing.h"
 #include "shared/common/test_hooks.h"
@@ -40,7 +39,7 @@ Status MaintenanceService::start_request(const wire::FragmentRequest& request,
 }
 
 Status MaintenanceService::start_sum(const wire::FragmentRequest& request,
-                                     Callback<ExtentList> callback) {
+                                     Callback<PartialSum> callback) {
   record_maintenance();
   return fragments::start_sum(
       context_, client_, request, [this](ChunkId chunk) { handle_corruption(chunk); },
@@ -85,7 +84,7 @@ Status MaintenanceService::run_task(const wire::FragmentRequest& request,
     *response.mutable_maintenance() = *std::move(result);
     callback(std::move(response));
   };
-  return start_task(context_, client_, references_, request, std::move(respond));
+  return start_task(context_, client_, references_, holder_delays_, request, std::move(respond));
 }
 
 void MaintenanceService::handle_corruption(ChunkId chunk) {

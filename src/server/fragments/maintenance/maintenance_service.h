@@ -2,6 +2,7 @@
 
 #include "server/fragments/maintenance/crop_reporter.h"
 #include "server/fragments/maintenance/inline_converter.h"
+#include "server/fragments/maintenance/partial_sum.h"
 #include "server/fragments/maintenance/recent_fragment_reporter.h"
 #include "server/fragments/maintenance/reference_client.h"
 #include "server/fragments/maintenance/stripe_maintainer.h"
@@ -21,7 +22,7 @@ class MaintenanceService {
   Status start_request(const wire::FragmentRequest& request,
                        Callback<wire::FragmentResponse> callback);
   // As start_request(), for a Sum.
-  Status start_sum(const wire::FragmentRequest& request, Callback<ExtentList> callback);
+  Status start_sum(const wire::FragmentRequest& request, Callback<PartialSum> callback);
   void handle_corruption(ChunkId chunk);
   void handle_map_change();
   // `microseconds` is what a client has measured.
@@ -48,8 +49,10 @@ class MaintenanceService {
   stripe::FragmentClient client_{context_.runtime, context_.network, context_.map};
   ReferenceClient references_{context_.runtime, client_, context_.map};
   CorruptionTable corruption_{context_, fragments_};
-  FragmentEditor editor_{context_, fragments_, corruption_, client_,
-                         [this](ChunkId chunk) { handle_corruption(chunk); }};
+  HolderDelayTable holder_delays_;
+  FragmentEditor editor_{context_,       fragments_,
+                         corruption_,    client_,
+                         holder_delays_, [this](ChunkId chunk) { handle_corruption(chunk); }};
   CropReporter crop_reporter_{context_, client_};
   RecentFragmentReporter recent_reporter_{context_, client_};
   InlineConverter converter_{context_, references_};

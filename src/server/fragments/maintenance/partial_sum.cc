@@ -8,7 +8,7 @@ namespace seamfs::fragments {
 namespace {
 
 void read_fragment(Store& store, const stripe::StripeAddress& address, uint32_t index,
-                   std::function<void(ChunkId)> handle_corruption, Callback<ExtentList> callback) {
+                   std::function<void(ChunkId)> handle_corruption, Callback<PartialSum> callback) {
   const ChunkId chunk = get_fragment_chunk(address);
   auto handle_data = [chunk, index, handle_corruption = std::move(handle_corruption),
                       callback = std::move(callback)](Result<ChunkData> data) mutable {
@@ -26,7 +26,7 @@ void read_fragment(Store& store, const stripe::StripeAddress& address, uint32_t 
       return callback(
           make_error(EBADMSG, "fragment {} of stripe {} is corrupt", index, chunk.index));
     }
-    callback(std::move(data->extents));
+    callback(PartialSum{std::move(data->extents)});
   };
   // An index miss within the read would delay the puts of the set.
   store.load_index([&store, chunk] { std::ignore = store.get_chunk_version(chunk); },
@@ -37,26 +37,30 @@ void read_fragment(Store& store, const stripe::StripeAddress& address, uint32_t 
 
 }  // namespace
 
-void request_sum(stripe::FragmentClient& client, wire::FragmentRequest request,
-                 Callback<ExtentList> callback) {
+void request_sum(Runtime& runtime, stripe::FragmentClient& client, wire::FragmentRequest request,
+                 Callback<PartialSum> callback) {
   const TargetId holder = request.sum().terms(0).holder();
-  auto handle_reply = [holder, byte_count = request.sum().byte_count(),
-                       callback =
-                           std::move(callback)](Result<stripe::FragmentReply> reply) mutable {
-    if (!reply) return callback(std::unexpected(reply.error()));
-    if (!is_range_covered({0, byte_count}, reply->extents) ||
-        count_inline_bytes(reply->extents) != byte_count) {
-      return callback(
-          make_error(EPROTO, "the sum of target {} does not have {} bytes", holder, byte_count));
-    }
-    callback(std::move(reply->extents));
-  };
+  auto handle_reply =
+      [&runtime, start_time = runtime.get_time(), holder, byte_count = request.sum().byte_count(),
+       callback = std::move(callback)](Result<stripe::FragmentReply> reply) mutable {
+        if (!reply) return callback(std::unexpected(reply.error()));
+        if (!is_range_covered({0, byte_count}, reply->extents) ||
+            count_inline_bytes(reply->extents) != byte_count) {
+          return callback(make_error(EPROTO, "the sum of target {} does not have {} bytes", holder,
+                                     byte_count));
+        }
+        PartialSum sum{std::move(reply->extents), {runtime.get_time() - start_time}};
+        for (const uint32_t microseconds : reply->response->sum_microseconds()) {
+          sum.elapsed_times.emplace_back(std::chrono::microseconds(microseconds));
+        }
+        callback(std::move(sum));
+      };
   client.submit(holder, std::move(request), std::move(handle_reply));
 }
 
 Status start_sum(const FragmentContext& context, stripe::FragmentClient& client,
                  const wire::FragmentRequest& request,
-                 std::function<void(ChunkId)> handle_corruption, Callback<ExtentList> callback) {
+                 std::function<void(ChunkId)> handle_corruption, Callback<PartialSum> callback) {
   SEAMFS_RETURN_IF_ERROR(context.check_membership(request.set(), request.epoch()));
   const auto address = decode_address(request);
   SEAMFS_RETURN_IF_ERROR(address);
@@ -69,28 +73,30 @@ Status start_sum(const FragmentContext& context, stripe::FragmentClient& client,
   }
   SEAMFS_COVER("repair.partial_sum");
   // All holders read their disks while the request travels along the chain.
-  const auto start_operand = [&](size_t index, Callback<ExtentList> handle_operand) {
+  const auto start_operand = [&](size_t index, Callback<PartialSum> handle_operand) {
     if (index == 0) {
       return read_fragment(context.store, *address, terms[0].index(), std::move(handle_corruption),
                            std::move(handle_operand));
     }
     wire::FragmentRequest next_request = request;
     next_request.mutable_sum()->mutable_terms()->DeleteSubrange(0, 1);
-    request_sum(client, std::move(next_request), std::move(handle_operand));
+    request_sum(context.runtime, client, std::move(next_request), std::move(handle_operand));
   };
-  auto add_operands = [&counters = context.counters, byte_count,
-                       coefficient = terms[0].coefficient(), callback = std::move(callback)](
-                          const std::vector<Result<ExtentList>>& operands) mutable {
-    for (const Result<ExtentList>& operand : operands) {
-      if (!operand) return callback(operand);
-    }
-    counters.set_fragment_reads_total(counters.fragment_reads_total() + 1);
-    counters.set_fragment_read_bytes_total(counters.fragment_read_bytes_total() +
-                                           count_bytes(*operands[0]));
-    callback(stripe::split_into_extents(stripe::add_product(
-        operands.size() > 1 ? *operands[1] : ExtentList(), coefficient, *operands[0], byte_count)));
-  };
-  join_all<ExtentList>(std::min(terms.size(), 2), start_operand, std::move(add_operands));
+  auto add_operands =
+      [&counters = context.counters, byte_count, coefficient = terms[0].coefficient(),
+       callback = std::move(callback)](std::vector<Result<PartialSum>> operands) mutable {
+        for (const Result<PartialSum>& operand : operands) {
+          if (!operand) return callback(operand);
+        }
+        counters.set_fragment_reads_total(counters.fragment_reads_total() + 1);
+        counters.set_fragment_read_bytes_total(counters.fragment_read_bytes_total() +
+                                               count_bytes(operands[0]->extents));
+        PartialSum sum = operands.size() > 1 ? *std::move(operands[1]) : PartialSum();
+        sum.extents = stripe::split_into_extents(
+            stripe::add_product(sum.extents, coefficient, operands[0]->extents, byte_count));
+        callback(std::move(sum));
+      };
+  join_all<PartialSum>(std::min(terms.size(), 2), start_operand, std::move(add_operands));
   return {};
 }
 

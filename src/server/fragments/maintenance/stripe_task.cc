@@ -16,11 +16,12 @@ namespace {
 class StripeTask : public std::enable_shared_from_this<StripeTask> {
  public:
   StripeTask(const FragmentContext& context, stripe::FragmentClient& client,
-             ReferenceClient& references, StripeState state, MemberTable members,
-             Callback<wire::MaintenanceResult> callback)
+             ReferenceClient& references, const HolderDelayTable& holder_delays, StripeState state,
+             MemberTable members, Callback<wire::MaintenanceResult> callback)
       : context_(context),
         client_(client),
         references_(references),
+        holder_delays_(holder_delays),
         state_(std::move(state)),
         members_(std::move(members)),
         callback_(std::move(callback)) {}
@@ -144,18 +145,22 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
                   [&](const auto& fragment) { return fragment.holder == holder; });
   }
 
-  // The first data_count sources form the chain of partial sums. In the order of their failure
+  // The data_count fastest sources form the chain of partial sums. In the order of their failure
   // domains, it enters each rack once.
   [[nodiscard]] std::vector<TargetId> order_sources(std::vector<TargetId> sources) const {
     const auto first_index =
         static_cast<ptrdiff_t>(context_.runtime.generate_random() % sources.size());
     std::ranges::rotate(sources, sources.begin() + first_index);
-    std::ranges::stable_partition(
-        sources, [this](TargetId source) { return !context_.map.targets.at(source).is_slow(); });
+    const TargetId first_source = sources.front();
+    std::ranges::stable_sort(sources, {}, [this](TargetId source) {
+      return std::pair(
+          context_.map.targets.at(source).is_slow(),
+          SEAMFS_RULE("repair.fastest_holders") ? holder_delays_.get_delay(source) : Duration());
+    });
     const auto get_domain = [this](TargetId source) {
       return members_.running_members.at(source).domain;
     };
-    const size_t first_domain = get_domain(sources.front());
+    const size_t first_domain = get_domain(first_source);
     std::ranges::stable_sort(
         std::span(sources).first(std::min<size_t>(sources.size(), stripe_.data_count)), {},
         [&](TargetId source) { return get_domain(source) - first_domain; });
@@ -339,6 +344,7 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
   const FragmentContext& context_;
   stripe::FragmentClient& client_;
   ReferenceClient& references_;
+  const HolderDelayTable& holder_delays_;
   StripeState state_;
   ListedStripe& stripe_ = state_.stripe;
   const MemberTable members_;
@@ -375,7 +381,8 @@ wire::FragmentRequest encode_task(const StripeState& state, const MemberTable& m
 }
 
 Status start_task(const FragmentContext& context, stripe::FragmentClient& client,
-                  ReferenceClient& references, const wire::FragmentRequest& request,
+                  ReferenceClient& references, const HolderDelayTable& holder_delays,
+                  const wire::FragmentRequest& request,
                   Callback<wire::MaintenanceResult> callback) {
   SEAMFS_RETURN_IF_ERROR(context.check_membership(request.set(), request.epoch()));
   const wire::MaintenanceTask& task = request.maintain();
@@ -404,8 +411,8 @@ Status start_task(const FragmentContext& context, stripe::FragmentClient& client
     state.stripe.fragments.push_back({fragment.holder(), fragment.index(), fragment.is_corrupt()});
   }
   context.runtime.defer([operation = std::make_shared<StripeTask>(
-                             context, client, references, std::move(state), std::move(members),
-                             std::move(callback))] { operation->start(); });
+                             context, client, references, holder_delays, std::move(state),
+                             std::move(members), std::move(callback))] { operation->start(); });
   return {};
 }
 

@@ -79,7 +79,7 @@ Status FragmentEditor::start_rebuild(const stripe::StripeAddress& address,
          make_fragment_mutation(rebuild.address, write_epoch, rebuild.shape, *std::move(extents)),
          std::move(callback)});
   };
-  rebuild_fragment(context_.runtime, client_, rebuild, std::move(handle_extents));
+  rebuild_fragment(context_.runtime, client_, holder_delays_, rebuild, std::move(handle_extents));
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/fragments/maintenance/holder_delay_table.h"
 #include "server/fragments/service/corruption_table.h"
 #include "shared/stripe/fragment_client.h"
 
@@ -10,11 +11,12 @@ class FragmentEditor {
  public:
   FragmentEditor(const FragmentContext& context, FragmentStore& fragments,
                  CorruptionTable& corruption, stripe::FragmentClient& client,
-                 std::function<void(ChunkId)> handle_corruption)
+                 HolderDelayTable& holder_delays, std::function<void(ChunkId)> handle_corruption)
       : context_(context),
         fragments_(fragments),
         corruption_(corruption),
         client_(client),
+        holder_delays_(holder_delays),
         handle_corruption_(std::move(handle_corruption)) {}
 
   // `callback` runs unless the result is an error, possibly within this call.
@@ -49,6 +51,7 @@ class FragmentEditor {
   FragmentStore& fragments_;
   CorruptionTable& corruption_;
   stripe::FragmentClient& client_;
+  HolderDelayTable& holder_delays_;
   const std::function<void(ChunkId)> handle_corruption_;
   // These await the verification of another copy, and are therefore not verified themselves.
   std::set<stripe::StripeAddress> pending_deletions_;

@@ -108,9 +108,13 @@ Status FragmentService::start_peer_request(const Requester& requester,
     return context_.start_reference_request(request, std::move(extents), std::move(respond));
   }
   if (request.has_sum()) {
-    return maintenance_.start_sum(request, [this, requester](const Result<ExtentList>& sum) {
+    return maintenance_.start_sum(request, [this, requester](const Result<PartialSum>& sum) {
       if (!sum) return connections_.fail_request(requester, sum.error());
-      connections_.respond(requester, {}, *sum);
+      wire::FragmentResponse response;
+      for (const Duration time : sum->elapsed_times) {
+        response.add_sum_microseconds(time / std::chrono::microseconds(1));
+      }
+      connections_.respond(requester, std::move(response), sum->extents);
     });
   }
   return maintenance_.start_request(request, std::move(respond));
