@@ -74,10 +74,10 @@ The earlier runs of 80 and 120 servers repaired for 2 to 3 s, and mostly measure
 |---|---|---|---|---|
 | 20 | 1.30 | 1/19.8 | 8.1 s | 1.8 |
 | 40 | 2.67 | 1/20.4 | 3.9 s | 1.7 |
-| 80 | 4.65 | 1/24.7 | 3.9 s | 1.6 |
-| 120 | 6.96 | 1/25.4 | 3.5 s | 1.8 |
+| 80 | 4.77 | 1/24.0 | 3.8 s | 1.8 |
+| 120 | 7.38 | 1/23.9 | 3.3 s | 1.9 |
 
-All reach 1/26. Six times the servers repair 5.4 times as fast.
+All reach 1/26. Six times the servers repair 5.7 times as fast.
 
 ## Demotions
 
