@@ -99,16 +99,17 @@ class Node : private client::RequestRouter::Listener {
   void connect() {
     sessions_.start([this](const Status& status) {
       check_success(status);
-      sessions_.declare_file(layout_.inode, [this](const Result<Session*>& session) {
-        check_success(session);
-        router_.emplace(transport_, transport_, **session,
-                        static_cast<client::RequestRouter::Listener&>(*this));
-        router_->apply_map();
-        map_revision_ = get_map().revision;
-        router_->get_links().acquire_file_groups(layout_.list_all_groups());
-        bands_.emplace(transport_, *router_, layout_);
-        prepare_load();
-      });
+      sessions_.declare_file(
+          layout_.inode, /*access_token=*/0, [this](const Result<Session*>& session) {
+            check_success(session);
+            router_.emplace(transport_, transport_, **session,
+                            static_cast<client::RequestRouter::Listener&>(*this));
+            router_->apply_map();
+            map_revision_ = get_map().revision;
+            router_->get_links().acquire_file_groups(layout_.list_all_groups());
+            bands_.emplace(transport_, *router_, layout_);
+            prepare_load();
+          });
     });
   }
 

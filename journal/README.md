@@ -8,6 +8,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 - [What is readable after an accepted loss](decisions/accepted-losses.md)
 - [Recovering every acknowledged change, with a million names](decisions/acknowledged-changes-and-large-namespaces.md)
+- [Certificates are limited to directories by tokens](decisions/authorizations.md)
 - [Bounded plans outside the leader's lock](decisions/bounded-plans.md)
 - [Bounded work in the store](decisions/bounded-store-work.md)
 - [Placement by capacity, and full disks](decisions/capacity.md)

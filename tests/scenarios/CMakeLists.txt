@@ -103,3 +103,9 @@ seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareSt
 seamfs_add_rule_test(S12.timeout scenario_test
                      SmallWriteTest.CombinedFlushesGoInlineIfTheirStripeStalls)
 seamfs_add_rule_test(S12.write_once scenario_test SmallWriteTest.WriteOnceFileIsCombinedAndConverted)
+seamfs_add_rule_test(M16 scenario_test AuthorizationTest.ManagerRefusesCallsOutsideTheDirectories)
+seamfs_add_rule_test(M16.token scenario_test AuthorizationTest.PrimariesRequireTheTokenOfTheFile)
+seamfs_add_rule_test(M16.boundary scenario_test
+                     AuthorizationTest.NoRenameOrLinkLeavesATokenForAFileOutside)
+seamfs_add_rule_test(M16.recovery scenario_test
+                     AuthorizationTest.RecoveryThatLacksAChangeGivesNoAccess)

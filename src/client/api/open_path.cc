@@ -22,6 +22,17 @@ Result<CreateResult> create_file(BlockingClient& client, const ResolvedPath& pat
   return client.call(&Client::create_for_open, path.parent.id(), path.name, std::move(request));
 }
 
+Result<HandleId> open_authorized_inode(BlockingClient& client, InodeId inode, int flags) {
+  const bool is_read_only = (flags & O_ACCMODE) == O_RDONLY;
+  auto handle = client.call(is_read_only ? &Client::open_for_reading : &Client::open, inode);
+  if (!handle || is_read_only) return handle;
+  bool is_denied = false;
+  client.run_exclusive([&](Client& locked) { is_denied = locked.is_write_denied(inode); });
+  if (!is_denied) return handle;
+  std::ignore = client.call(&Client::close, *handle);
+  return make_error(EACCES, "the certificate is not authorized to write inode={}", inode);
+}
+
 }  // namespace
 
 int get_required_access(int flags) {
@@ -59,8 +70,12 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
 }
 
 Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags) {
-  const bool is_read_only = (flags & O_ACCMODE) == O_RDONLY;
-  auto handle = client.call(is_read_only ? &Client::open_for_reading : &Client::open, inode);
+  auto handle = open_authorized_inode(client, inode, flags);
+  if (!handle && handle.error().code == EACCES) {
+    // The cached token may be from before a change of the authorization (M16).
+    SEAMFS_RETURN_IF_ERROR(client.call(&Client::refresh_inode, inode));
+    handle = open_authorized_inode(client, inode, flags);
+  }
   if (!handle || (flags & O_TRUNC) == 0) return handle;
   const Status truncated = client.call_for(get_own_process(), &Client::truncate_file, *handle, 0);
   if (truncated) return handle;

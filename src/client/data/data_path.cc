@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "shared/cluster/access_token.h"
 #include "shared/common/callbacks.h"
 
 namespace seamfs::client {
@@ -21,7 +22,10 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
       sizes_(runtime, router_),
       saved_reads_(context_),
       locks_(router_, flusher_),
-      close_task_(runtime, [this] { close_unused_files(); }) {}
+      close_task_(runtime, [this] { close_unused_files(); }) {
+  router_.get_fragment_client().set_access_token_source(
+      std::bind_front(&DataPath::find_access_token, this));
+}
 
 void DataPath::handle_map_change() {
   if (router_.apply_map()) {
@@ -65,6 +69,8 @@ DataPath::FileEntry& DataPath::acquire_file(const FileLayout& layout) {
     entry.file = std::make_unique<OpenFile>(context_, layout, sizes_, locks_);
     router_.get_links().acquire_file_groups(layout.list_all_groups());
     router_.set_idle_probing(true);
+  } else if (is_write_token(layout.access_token)) {
+    entry.file->set_access_token(layout.access_token);  // The access may have been extended.
   }
   ++entry.reference_count;
   return entry;
@@ -188,6 +194,14 @@ void DataPath::resume_session(uint64_t lease_generation) {
 void DataPath::fill_report(GroupId group, wire::LeaseReport& report) {
   for (const auto& [inode, entry] : files_) entry.file->get_leases().fill_report(group, report);
   locks_.fill_report(group, report);
+  for (const wire::Lease& lease : report.leases()) {
+    add_access_token(lease.inode(), find_access_token(lease.inode()), report);
+  }
+}
+
+uint64_t DataPath::find_access_token(InodeId inode) const {
+  const auto entry = files_.find(inode);
+  return entry != files_.end() ? entry->second.file->get_layout().access_token : 0;
 }
 
 void DataPath::handle_lookup_revoke(InodeId inode, ByteRange range) {

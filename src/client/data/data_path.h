@@ -59,6 +59,7 @@ class DataPath : private RequestRouter::Listener {
   void handle_renewal();
   void close_unused_files();
   void release_unlocked_files();
+  [[nodiscard]] uint64_t find_access_token(InodeId inode) const;
 
   SessionView& session_;
   RequestRouter router_;

@@ -19,6 +19,7 @@ class OpenFile : private FlushSource {
   OpenFile(const Context& context, const FileLayout& layout, SizeQueries& sizes, HeldLocks& locks);
 
   [[nodiscard]] const FileLayout& get_layout() const override { return layout_; }
+  void set_access_token(uint64_t token) { layout_.access_token = token; }
   BandResolver& get_bands() override { return bands_; }
   FileWriter& get_writer() { return writer_; }
   FileReader& get_reader() { return reader_; }

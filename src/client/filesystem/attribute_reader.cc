@@ -85,7 +85,15 @@ void AttributeReader::get_size(const FileLayout& layout, Callback<FileSize> call
                                              done = std::move(done)](auto size) mutable {
       if (!size && session_id != sessions_.get_session_id())
         return get_size(layout, std::move(done));
-      done(std::move(size));
+      if (size || size.error().code != EACCES) return done(std::move(size));
+      // The token may be from before a change of the authorization (M16).
+      auto repeat_query = [this, layout, size](const wire::Inode& file,
+                                               Callback<FileSize> queried) {
+        if (file.layout().access_token() == layout.access_token) return queried(size);
+        get_size(get_file_layout(file), std::move(queried));
+      };
+      inode_reader_.fetch_inode(layout.inode, wire::InodeLease::NAME,
+                                on_success<wire::Inode>(std::move(done), repeat_query));
     };
     session->get_data_client().get_size(layout,
                                         make_deferred(runtime_, std::move(retry_after_expiry)));

@@ -17,6 +17,7 @@
 #include "client/filesystem/session_manager.h"
 #include "client/filesystem/set_id_remover.h"
 #include "client/filesystem/write_error_tracker.h"
+#include "shared/cluster/access_token.h"
 #include "shared/common/callbacks.h"
 #include "shared/common/survey_layout.h"
 #include "shared/common/test_hooks.h"
@@ -113,7 +114,8 @@ void Client::open_handle(InodeId inode, bool is_writable, Callback<HandleId> cal
                              "inode {} is not a regular file", file.id()));
     }
     sessions_->declare_file(
-        file.id(), on_success<Session*>(std::move(done), std::bind_front(finish_open, file)));
+        file.id(), file.layout().access_token(),
+        on_success<Session*>(std::move(done), std::bind_front(finish_open, file)));
   };
   get_inode(inode, on_success<wire::Inode>(std::move(callback), std::move(open_inode)));
 }
@@ -135,6 +137,11 @@ void Client::revoke_data_leases(HandleId handle, Callback<HandleId> callback) {
     open(file.inode, std::move(callback));
   };
   namespace_->send_request(std::move(request), std::move(handle_reply), file.session);
+}
+
+bool Client::is_write_denied(InodeId inode) const {
+  const wire::Inode* file = inodes_.find_last_known(inode);
+  return file != nullptr && is_read_only_token(file->layout().access_token());
 }
 
 InodeId Client::get_handle_inode(HandleId handle) const {

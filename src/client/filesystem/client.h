@@ -112,6 +112,8 @@ class Client {
   void get_inode(InodeId inode, Callback<wire::Inode> callback);
   // As get_inode(), but always asks the manager.
   void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
+  // True if the file is open, and the certificate is authorized only to read it.
+  [[nodiscard]] bool is_write_denied(InodeId inode) const;
   // Fails with ENOENT if the inode has no name or several, or its record does not have it yet.
   void get_inode_name(InodeId inode, Callback<InodeName> callback);
   // Delays other nodes' changes of `inode` and its name until release_name(), for at most 2 s.

@@ -14,8 +14,10 @@ constexpr int kMaxInodesPerRequest = 8192;
 
 }  // namespace
 
-void DeclaredFiles::declare_file(InodeId inode, Callback<Session*> callback) {
+void DeclaredFiles::declare_file(InodeId inode, uint64_t access_token,
+                                 Callback<Session*> callback) {
   File& file = files_[inode];
+  if (!file.may_have_leases) file.access_token = access_token;
   file.waiters.push_back(std::move(callback));
   if (file.is_confirmed) {
     resume_waiters(inode);
@@ -24,13 +26,15 @@ void DeclaredFiles::declare_file(InodeId inode, Callback<Session*> callback) {
   }
 }
 
-void DeclaredFiles::record_declaration(InodeId inode, uint64_t generation, bool has_data_leases) {
+void DeclaredFiles::record_declaration(InodeId inode, uint64_t access_token, uint64_t generation,
+                                       bool has_data_leases) {
   if (files_.contains(inode)) return;
   if ((generation != 0 && generation == get_generation()) || !SEAMFS_RULE("L7.generation")) {
+    files_[inode].access_token = access_token;
     return confirm_file(inode, has_data_leases);
   }
   // The manager may have the declaration, which must then be withdrawn.
-  declare_file(inode, [](const Result<Session*>&) {});
+  declare_file(inode, access_token, [](const Result<Session*>&) {});
 }
 
 bool DeclaredFiles::has_data_leases(InodeId inode) const {
@@ -111,7 +115,9 @@ void DeclaredFiles::handle_session_end() {
   handle_reconnect();
   session_ = nullptr;
   std::erase_if(files_, [](const auto& entry) { return entry.second.waiters.empty(); });
-  for (auto& [inode, file] : files_) file = {.waiters = std::move(file.waiters)};
+  for (auto& [inode, file] : files_) {
+    file = {.access_token = file.access_token, .waiters = std::move(file.waiters)};
+  }
 }
 
 void DeclaredFiles::handle_response(const wire::ManagerResponse& response) {
@@ -140,6 +146,12 @@ void DeclaredFiles::send_request(wire::DeclareFiles declaration) {
   request.set_request_id(calls_.allocate_request_id());
   requests_[request.request_id()].assign(declaration.opened_inodes().begin(),
                                          declaration.opened_inodes().end());
+  const auto get_token = [this](InodeId inode) { return files_.at(inode).access_token; };
+  if (std::ranges::any_of(declaration.opened_inodes(), get_token)) {
+    for (const InodeId inode : declaration.opened_inodes()) {
+      declaration.add_access_tokens(get_token(inode));
+    }
+  }
   *request.mutable_declare_files() = std::move(declaration);
   link_.send(std::move(request));
 }

@@ -17,7 +17,7 @@ class DeclaredFiles {
 
   // Defers `callback` until a manager has recorded the file for the session that it passes. The
   // file stays declared while that session's DataClient uses it.
-  void declare_file(InodeId inode, Callback<Session*> callback);
+  void declare_file(InodeId inode, uint64_t access_token, Callback<Session*> callback);
   // The file's last handle is closed.
   void release_file(InodeId inode);
   // Also reports the released files that are still in use for their unsaved bytes. Those may wait
@@ -26,7 +26,8 @@ class DeclaredFiles {
   // Changes whenever the manager may lose a declaration. 0 while it does not have the set.
   [[nodiscard]] uint64_t get_generation() const { return is_set_sent_ ? generation_ : 0; }
   // A namespace call that started at `generation` has declared the file.
-  void record_declaration(InodeId inode, uint64_t generation, bool has_data_leases);
+  void record_declaration(InodeId inode, uint64_t access_token, uint64_t generation,
+                          bool has_data_leases);
   // True if another session may have an inode lease of level DATA on a declared file (M11).
   [[nodiscard]] bool has_data_leases(InodeId inode) const;
   // No session gets another such lease while the file stays declared.
@@ -50,6 +51,7 @@ class DeclaredFiles {
     bool may_have_leases = false;
     bool has_handle = false;
     bool has_data_leases = false;
+    uint64_t access_token = 0;
     std::vector<Callback<Session*>> waiters;
   };
 

@@ -11,7 +11,8 @@ namespace {
 bool is_read_only(const wire::NamespaceRequest& request) {
   return request.has_lookup() || request.has_get_inode() || request.has_read_directory() ||
          request.has_get_capacity() || request.has_list_events() ||
-         request.has_list_reservations() || request.has_list_quotas();
+         request.has_list_reservations() || request.has_list_quotas() ||
+         request.has_list_authorizations();
 }
 
 Status validate_request(const wire::NamespaceRequest& request) {
@@ -79,8 +80,9 @@ void NamespaceClient::send_request(Request request, Callback<Reply> callback,
     Reply& reply = *response->mutable_namespace_reply();
     is_admin_ |= reply.is_admin();
     if (reply.is_declared()) {
-      sessions_.get_declared_files().record_declaration(reply.inode().id(), generation,
-                                                        reply.has_data_leases());
+      sessions_.get_declared_files().record_declaration(reply.inode().id(),
+                                                        reply.inode().layout().access_token(),
+                                                        generation, reply.has_data_leases());
     }
     callback(std::move(reply));
   };

@@ -119,8 +119,9 @@ void SessionManager::wait_for_session(Callback<Session*> callback) {
   resume_waiters();
 }
 
-void SessionManager::declare_file(InodeId inode, Callback<Session*> callback) {
-  files_.declare_file(inode, std::move(callback));
+void SessionManager::declare_file(InodeId inode, uint64_t access_token,
+                                  Callback<Session*> callback) {
+  files_.declare_file(inode, access_token, std::move(callback));
   if (!is_running_) files_.fail_all(stop_error_);
 }
 

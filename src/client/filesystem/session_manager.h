@@ -42,7 +42,7 @@ class SessionManager final : private ManagerLink::Listener {
   void wait_for_session(Callback<Session*> callback);
   // As wait_for_session(), and as DeclaredFiles::declare_file(). It needs no manager for a file
   // that is open already.
-  void declare_file(InodeId inode, Callback<Session*> callback);
+  void declare_file(InodeId inode, uint64_t access_token, Callback<Session*> callback);
   DeclaredFiles& get_declared_files() { return files_; }
   InodeCache& get_inodes() { return inodes_; }
   UnreportedLosses& get_losses() { return losses_; }

@@ -239,7 +239,10 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     exporter = export_client_metrics(options.metrics_address, **client);
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
-  MountState state{.client = **client, .probe = InodeProbe(options.mount_point)};
+  MountState state{.client = **client,
+                   .root = MountRoot(options.subdirectory),
+                   .probe = InodeProbe(options.mount_point)};
+  if (!options.waits_for_cluster) SEAMFS_RETURN_IF_ERROR(state.root.resolve_inode(**client));
   if (options.uses_page_cache) state.pages.enable_file_leases();
   const auto fuse_options = list_fuse_options(options, **client);
   const auto session = create_session(fuse_options, state);
@@ -257,6 +260,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
     // A refused certificate fails the mount. An absent cluster does not.
     if (connection.wait_for(kRefusalTimeout) == std::future_status::ready) {
       SEAMFS_RETURN_IF_ERROR(connection.get());
+      SEAMFS_RETURN_IF_ERROR(state.root.resolve_inode(**client));
       state.probe.cache_directory(kProbeDirectoryTimeout);
     } else {
       connection_waiter = std::jthread([&](const std::stop_token& stop_token) {

@@ -11,6 +11,7 @@ struct MountOptions {
   ClientConfig config;
   std::filesystem::path source;  // Shown in /proc/mounts.
   std::filesystem::path mount_point;
+  std::string subdirectory = "/";  // Of the file system. The mount starts there.
   std::vector<std::string> fuse_options;
   std::string metrics_address;     // Empty for no metrics.
   bool waits_for_cluster = false;  // Mounts before a manager answers, and blocks calls until then.

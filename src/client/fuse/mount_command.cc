@@ -42,6 +42,9 @@ Status apply_option(const std::string& option, MountOptions& output) {
     output.config.client.cache_bytes = cache_mib * kMiB;
   } else if (name == "node_name") {
     output.config.client.node_name = value;
+  } else if (name == "subdirectory") {
+    if (value.empty()) return make_error(EINVAL, "{}: expected a path", option);
+    output.subdirectory = value;
   } else if (name == "metrics_address") {
     output.metrics_address = value;
   } else if (option == "page_cache") {
@@ -95,9 +98,9 @@ void add_mount_command(CLI::App& app) {
   command.add_option("--metrics-address", arguments->metrics_address,
                      "Serve Prometheus metrics at HOST:PORT");
   command
-      .add_option(
-          "-o", arguments->options,
-          "cache_mib=N, node_name=NAME, metrics_address=HOST:PORT, page_cache, ro or a FUSE option")
+      .add_option("-o", arguments->options,
+                  "subdirectory=PATH, cache_mib=N, node_name=NAME, metrics_address=HOST:PORT, "
+                  "page_cache, ro or a FUSE option")
       ->delimiter(',')
       ->allow_extra_args(false);
   // mount(8) passes these to its helpers.

@@ -64,6 +64,9 @@ void apply_attributes(const NamespaceRequest::SetAttributes& attributes, int64_t
 
 Status ControlService::load_record(const KeyValue& record) {
   const std::string& key = record.key;
+  if (key.starts_with(keys::kAuthorization)) {
+    return load_into(authorizations_, &AuthorizationTable::load_authorization, record);
+  }
   if (key.starts_with(keys::kChangingFile)) {
     return load_into(quota_meter_, &QuotaMeter::load_file, record);
   }
@@ -123,6 +126,9 @@ Status ControlService::execute_request(const Request& request) {
       state_.map.is_writable_session(request.message.session())) {
     return make_error(ESHUTDOWN, "session={} is not read-only", request.message.session());
   }
+  if (!state_.map.may_use_session(request.peer.certificate.name, request.message.session())) {
+    return make_error(ESHUTDOWN, "session={} is of another certificate", request.message.session());
+  }
   const ManagerRequest& message = request.message;
   wire::ManagerResponse response;
   switch (message.body_case()) {
@@ -172,9 +178,8 @@ Status ControlService::execute_request(const Request& request) {
       break;
     }
     case ManagerRequest::kListSessions: {
-      auto list = sessions_.list_sessions(message.list_sessions());
+      auto list = list_sessions(request);
       SEAMFS_RETURN_IF_ERROR(list);
-      writers_.list_writers(message.list_sessions().inode(), *list);
       *response.mutable_session_list() = std::move(*list);
       break;
     }
@@ -184,6 +189,30 @@ Status ControlService::execute_request(const Request& request) {
   audit_admin_request(state_, message);
   state_.respond(request.get_caller(), std::move(response));
   return {};
+}
+
+Result<wire::SessionList> ControlService::list_sessions(const Request& request) {
+  const InodeId inode = request.message.list_sessions().inode();
+  const wire::Authorization* authorization = access_.find_authorization(request);
+  if (authorization != nullptr && inode != 0) {
+    SEAMFS_RETURN_IF_ERROR(inodes_.find_inode(inode));
+    SEAMFS_RETURN_IF_ERROR(access_.check_access(*authorization, inode, wire::READ_ACCESS));
+  }
+  auto list = sessions_.list_sessions(request.message.list_sessions());
+  SEAMFS_RETURN_IF_ERROR(list);
+  writers_.list_writers(inode, *list);
+  if (authorization == nullptr) return list;
+  std::set<SessionId> writers;
+  for (const wire::WriterStatus& writer : list->writers()) writers.insert(writer.session());
+  const auto is_hidden = [&](const wire::SessionList::Entry& entry) {
+    return entry.certificate_name() != authorization->certificate_name() &&
+           !writers.contains(entry.session().id());
+  };
+  auto& entries = *list->mutable_entries();
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_hidden), entries.end());
+  // They name other files.
+  for (wire::SessionList::Entry& entry : entries) entry.mutable_session()->clear_suspensions();
+  return list;
 }
 
 Status ControlService::revoke_certificate(const Request& request) {
@@ -292,9 +321,17 @@ Status ControlService::execute_namespace_request(const Request& request) {
   SEAMFS_RETURN_IF_ERROR(saved_reply);
   if (*saved_reply != nullptr) {
     SEAMFS_COVER("manager.saved_result_returned");
-    state_.respond_after_backup(caller, **saved_reply);
+    wire::NamespaceReply reply = **saved_reply;
+    if (reply.has_inode()) {
+      SEAMFS_RETURN_IF_ERROR(access_.prepare_inode(request, *reply.mutable_inode()));
+    }
+    state_.respond_after_backup(caller, reply);
     return {};
   }
+  SEAMFS_RETURN_IF_ERROR(access_.check_call(request));
+  const auto is_listed = try_restricted_listing(request);
+  SEAMFS_RETURN_IF_ERROR(is_listed);
+  if (*is_listed) return {};
 
   const SessionId session = request.message.session();
   const NamespaceRequest& call = request.message.namespace_request();
@@ -339,7 +376,8 @@ Status ControlService::execute_namespace_request(const Request& request) {
   if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes() ||
       call.has_set_protection() || call.has_restored_id() || call.has_purged_id() ||
       call.has_reserve() || call.has_unreserve() || call.has_set_quota() ||
-      call.has_assign_project() || call.has_linked_inode() || call.has_set_extended_attribute()) {
+      call.has_assign_project() || call.has_linked_inode() || call.has_set_extended_attribute() ||
+      call.has_set_authorization()) {
     results_.save_result(session, caller.request_id, *reply);
     extend_reply(request, *reply);
     state_.respond_after_backup(caller, *reply);
@@ -348,6 +386,32 @@ Status ControlService::execute_namespace_request(const Request& request) {
     state_.respond(caller, reply);
   }
   return {};
+}
+
+Result<bool> ControlService::try_restricted_listing(const Request& request) {
+  const wire::Authorization* authorization = access_.find_authorization(request);
+  if (authorization == nullptr) return false;
+  const NamespaceRequest& call = request.message.namespace_request();
+  auto respond = [this, caller = request.get_caller()](const Result<wire::NamespaceReply>& reply) {
+    state_.respond(caller, reply);
+  };
+  if (call.has_list_events()) {
+    access_.read_trash(*authorization, call.list_events().previous_id(), respond);
+    return true;
+  }
+  Result<wire::NamespaceReply> reply;
+  if (call.has_list_quotas() || call.has_list_reservations()) {
+    reply = access_.filter_listing(*authorization, call,
+                                   std::bind_front(&ControlService::execute_namespace_call, this));
+  } else if (!call.has_read_directory() ||
+             access_.check_access(*authorization, call.inode(), wire::READ_ACCESS)) {
+    return false;
+  } else {
+    reply = access_.list_traversed_entries(*authorization, call);
+  }
+  SEAMFS_RETURN_IF_ERROR(reply);
+  respond(reply);
+  return true;
 }
 
 void ControlService::extend_reply(const Request& request, wire::NamespaceReply& reply) {
@@ -364,9 +428,11 @@ void ControlService::extend_reply(const Request& request, wire::NamespaceReply& 
   // The call has read both records, so only a deleted inode is not found.
   if (const auto record = inode != 0 ? inodes_.find_inode(inode) : make_error(ESTALE, "no inode")) {
     *reply.mutable_inode() = record->inode();
-    *reply.mutable_lease() = grant_lease(
-        request, *record,
-        S_ISDIR(record->inode().mode()) ? call.directory_lease_level() : call.lease_level());
+    if (access_.prepare_inode(request, *reply.mutable_inode()).value_or(false)) {
+      *reply.mutable_lease() = grant_lease(
+          request, *record,
+          S_ISDIR(record->inode().mode()) ? call.directory_lease_level() : call.lease_level());
+    }
   }
   if (!call.has_create() && !call.has_linked_inode() && !call.has_remove() && !call.has_rename())
     return;
@@ -407,6 +473,8 @@ wire::InodeLease ControlService::grant_lease(const Request& request,
 }
 
 Status ControlService::declare_files(const Request& request) {
+  SEAMFS_RETURN_IF_ERROR(sessions_.check_request(request));
+  SEAMFS_RETURN_IF_ERROR(access_.check_declaration(request));
   SEAMFS_RETURN_IF_ERROR(open_files_.declare_files(request));
   const wire::DeclareFiles& files = request.message.declare_files();
   for (const InodeId inode : files.opened_inodes()) quota_meter_.handle_declaration(inode);
@@ -456,6 +524,10 @@ Result<wire::NamespaceReply> ControlService::execute_namespace_call(const Namesp
       return quotas_.assign_project(call);
     case NamespaceRequest::kListQuotas:
       return quotas_.list_quotas(call);
+    case NamespaceRequest::kSetAuthorization:
+      return authorizations_.set_authorization(call);
+    case NamespaceRequest::kListAuthorizations:
+      return authorizations_.list_authorizations(call);
     case NamespaceRequest::kReserve:
       return reservations_.reserve_space(call);
     case NamespaceRequest::kUnreserve:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "manager/service/files/access_control.h"
+#include "manager/service/files/authorization_table.h"
 #include "manager/service/files/directory_tree.h"
 #include "manager/service/files/inode_leases.h"
 #include "manager/service/files/loss_table.h"
@@ -58,6 +60,9 @@ class ControlService {
   Status execute_admin_request(const wire::ManagerRequest& message);
   Status execute_namespace_request(const Request& request);
   Status declare_files(const Request& request);
+  Result<wire::SessionList> list_sessions(const Request& request);
+  // Returns false if the call is no listing of which the sender may see only a part.
+  Result<bool> try_restricted_listing(const Request& request);
   // Adds the parts of a reply that hold only now, and so must not be saved with its result.
   void extend_reply(const Request& request, wire::NamespaceReply& reply);
   wire::InodeLease grant_lease(const Request& request, const metadata::InodeRecord& record,
@@ -93,6 +98,8 @@ class ControlService {
   QuotaMeter quota_meter_;
   QuotaService quotas_{state_, inodes_, reservations_, quota_meter_};
   OverwriteAuditor overwrite_auditor_{state_, inodes_, sessions_};
+  AuthorizationTable authorizations_{state_, inodes_, sessions_};
+  AccessControl access_{state_, inodes_, trash_};
 };
 
 }  // namespace seamfs

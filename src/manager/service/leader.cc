@@ -189,7 +189,14 @@ void Leader::execute_queue(RequestQueue& queue) {
 }
 
 void Leader::execute_request(Request request) {
-  if (request.message.has_get_status()) return respond_with_status(request.get_caller());
+  if (request.message.has_get_status()) {
+    // It names the clients and files of the whole cluster.
+    if (state_.map.find_authorization(request.peer.certificate.name) == nullptr) {
+      return respond_with_status(request.get_caller());
+    }
+    return state_.respond_with_error(
+        request.get_caller(), {EACCES, "the status needs a certificate without an authorization"});
+  }
   if (request.message.has_disk_reply()) return disks_.handle_reply(std::move(request));
   if (request.message.has_heartbeat()) {
     // No process registers while service is refused, and the recovery needs all their disks.

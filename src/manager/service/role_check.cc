@@ -13,7 +13,9 @@ bool needs_admin(const wire::NamespaceRequest& call) {
                                 !call.set_protection().is_protected() &&
                                 !call.set_protection().is_sealed();
   return lifts_protection || call.has_purged_id() || call.has_set_quota() ||
-         call.has_assign_project() || (call.has_list_events() && !call.list_events().is_trash());
+         call.has_assign_project() || call.has_set_authorization() ||
+         call.has_list_authorizations() ||
+         (call.has_list_events() && !call.list_events().is_trash());
 }
 
 Status check_admin(Role role) {

@@ -16,8 +16,9 @@ struct FragmentContext {
   Store& store;
   const ClusterMap& map;
   wire::TargetStatistics& counters;
-  // Fails unless the manager has issued the put's layout, and its sender may write the stripe.
-  std::function<Status(const wire::FragmentRequest&)> verify_client_put;
+  // Fails unless the sender of a get or put has access to the file. A put also needs a layout that
+  // the manager has issued, and a stripe that its sender may write.
+  std::function<Status(ConnectionId, const wire::FragmentRequest&)> verify_client_request;
   std::function<void(wire::ManagerRequest)> send_to_manager;  // May lose the request.
   // Executes a Close or a Replace. The callback runs later, unless the result is an error.
   std::function<Status(const wire::FragmentRequest&, ExtentList, Callback<wire::FragmentResponse>)>

@@ -87,6 +87,9 @@ void ClientTable::handle_message(ReceivedMessage message) {
 
   wire::ClientBatch& batch = *message.header.mutable_client_batch();
   if (batch.has_hello()) {
+    if (const PeerIdentity* peer = network_.find_peer(message.connection)) {
+      client->second.certificate_name = peer->certificate.name;
+    }
     connection->set_hello(batch.hello());
     activate_if_ready(*connection);
   }
@@ -249,6 +252,9 @@ void ClientTable::activate_if_ready(ClientConnection& connection) {
     connections_awaiting_map_.push_back(connection.get_id());
     return;
   }
+  if (!map_.may_use_session(clients_.at(connection.get_id()).certificate_name, hello.session())) {
+    return refuse(connection);
+  }
   const auto session = map_.sessions.find(hello.session());
   const bool is_live =
       session != map_.sessions.end() && session->second.state() == wire::Session::ACTIVE;
@@ -347,12 +353,29 @@ void ClientTable::admit_request(Request request, PayloadReader& payload) {
 
 void ClientTable::dispatch(Request request) {
   if (request.connection->is_active() && request.get_required_revision() <= map_.revision) {
-    observer_.handle_request(std::move(request));
+    if (authorize_request(request)) observer_.handle_request(std::move(request));
     return;
   }
   SEAMFS_COVER("server.request_awaits_map");
   ++clients_.at(request.connection->get_id()).awaiting_map_count;
   requests_awaiting_map_.push_back(std::move(request));
+}
+
+bool ClientTable::authorize_request(const Request& request) {
+  if (map_.authorizations.empty()) return true;
+  const std::string& name = clients_.at(request.connection->get_id()).certificate_name;
+  const wire::Authorization* authorization = map_.find_authorization(name);
+  if (authorization == nullptr) return true;
+  if (map_.may_use_session(name, request.get_session())) {
+    const Status status = access_verifier_.verify_request(*authorization, request.message);
+    if (status) return true;
+    if (has_response(request.message)) {
+      request.fail(status.error());
+      return false;
+    }
+  }
+  refuse(*request.connection);
+  return false;
 }
 
 bool ClientTable::is_overloaded(const ClientConnection& connection) const {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "server/service/manager_session.h"
+#include "server/service/peer_permissions.h"
 #include "server/service/request.h"
 #include "server/service/session_contacts.h"
 #include "shared/protocol/conversions.h"
@@ -60,6 +61,7 @@ class ClientTable {
  private:
   struct Client {
     std::shared_ptr<ClientConnection> connection;
+    std::string certificate_name;
     Duration inactive_time{};  // Spent without being active, or with a request awaiting a map.
     size_t awaiting_map_count = 0;
     bool is_paused = false;
@@ -85,6 +87,8 @@ class ClientTable {
   void notify_disconnect(ConnectionId id);
   void admit_request(Request request, PayloadReader& payload);
   void dispatch(Request request);
+  // Otherwise fails the request, or refuses its connection (M16).
+  bool authorize_request(const Request& request);
   [[nodiscard]] bool is_overloaded(const ClientConnection& connection) const;
   [[nodiscard]] bool needs_pause(const ClientConnection& connection) const;
   void pause_if_needed(ConnectionId id);
@@ -99,6 +103,7 @@ class ClientTable {
   std::map<ConnectionId, Client> clients_;
   absl::flat_hash_map<SessionId, SessionState> sessions_;
   SessionContacts contacts_;
+  AccessVerifier access_verifier_;
   std::set<SessionId> keepalive_sessions_;
   std::vector<ConnectionId> connections_awaiting_map_;
   std::set<ConnectionId> suspended_connections_;

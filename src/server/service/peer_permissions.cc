@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "server/service/request.h"
+#include "shared/cluster/access_token.h"
 #include "shared/common/escape.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
 namespace {
 
 using wire::DataRequest;
+
+constexpr size_t kMaxCachedTokens = 16'384;
 
 bool is_append_lock(const wire::FileLock& lock) { return lock.kind() == wire::FileLock::APPEND; }
 
@@ -55,6 +60,47 @@ Status check_permissions(const ClusterMap& map, const CertificateInfo& certifica
                       quote_bytes(certificate.name), sender);
   }
   return {};
+}
+
+Status AccessVerifier::verify_request(const wire::Authorization& authorization,
+                                      const DataRequest& request) {
+  if (request.has_report()) return verify_report(authorization, request.report());
+  // These concern only what the session holds or has requested.
+  if (!has_response(request) || request.has_renewal()) return {};
+  return verify_token(authorization, request.inode(), request.layout().access_token(),
+                      !is_read_only(request));
+}
+
+Status AccessVerifier::verify_report(const wire::Authorization& authorization,
+                                     const wire::LeaseReport& report) {
+  const auto verify_file = [&](InodeId inode, bool is_write) {
+    const auto token = report.access_tokens().find(inode);
+    return verify_token(authorization, inode,
+                        token != report.access_tokens().end() ? token->second : 0, is_write);
+  };
+  for (const wire::Lease& lease : report.leases()) {
+    SEAMFS_RETURN_IF_ERROR(verify_file(lease.inode(), lease.is_write()));
+  }
+  for (const wire::FileLock& lock : report.locks()) {
+    SEAMFS_RETURN_IF_ERROR(verify_file(lock.inode(), is_append_lock(lock)));
+  }
+  return {};
+}
+
+Status AccessVerifier::verify_token(const wire::Authorization& authorization, InodeId inode,
+                                    uint64_t token, bool is_write) {
+  if (!SEAMFS_RULE("M16.token")) return {};
+  if (!is_write || is_write_token(token)) {
+    const std::tuple entry{authorization.key(), inode, token};
+    if (valid_tokens_.contains(entry)) return {};
+    if (is_valid_token(authorization, inode, token)) {
+      if (valid_tokens_.size() >= kMaxCachedTokens) valid_tokens_.clear();
+      valid_tokens_.insert(entry);
+      return {};
+    }
+  }
+  return std::unexpected(
+      make_access_error(authorization, inode, is_write ? wire::WRITE_ACCESS : wire::READ_ACCESS));
 }
 
 }  // namespace seamfs::server

@@ -78,12 +78,27 @@ Status Target::start_serving() {
   return {};
 }
 
-Status Target::verify_client_put(const wire::FragmentRequest& request) {
+Status Target::verify_client_request(ConnectionId connection,
+                                     const wire::FragmentRequest& request) {
+  const ClusterMap& map = manager_.get_map();
+  const PeerIdentity* peer = map.authorizations.empty() ? nullptr : network_.find_peer(connection);
+  const wire::Authorization* authorization =
+      peer != nullptr ? map.find_authorization(peer->certificate.name) : nullptr;
+  if (authorization != nullptr) {
+    const bool is_put = request.has_put();
+    if (map.revision < request.put().session_revision()) {
+      return make_error(EAGAIN, "the map of target {} may lack the key of the token", id_);
+    }
+    SEAMFS_RETURN_IF_ERROR(access_verifier_.verify_token(
+        *authorization, request.inode(),
+        is_put ? request.put().layout().access_token() : request.get().access_token(), is_put));
+  }
+  if (request.has_get()) return {};
   const uint64_t key = manager_.get_layout_key();
   if (!layout_verifier_.is_signed(key, decode_layout(request.put().layout()))) {
     return make_error(EINVAL, "the manager has not issued this layout: inode={}", request.inode());
   }
-  return writer_verifier_.verify_put(key, manager_.get_map(), request);
+  return writer_verifier_.verify_put(key, map, request, /*is_restricted=*/authorization != nullptr);
 }
 
 void Target::stop_after_error(const Error& error) {

@@ -42,7 +42,7 @@ class Target final : private ConnectionHandler,
 
  private:
   Status start_serving();
-  Status verify_client_put(const wire::FragmentRequest& request);
+  Status verify_client_request(ConnectionId connection, const wire::FragmentRequest& request);
   Status start_reference_request(const wire::FragmentRequest& request, ExtentList extents,
                                  Callback<wire::FragmentResponse> callback) {
     return primary_->start_reference_request(request, std::move(extents), std::move(callback));
@@ -88,11 +88,12 @@ class Target final : private ConnectionHandler,
   std::optional<RepeatChecker> repeat_checker_;
   std::optional<Primary> primary_;
   std::optional<PerformanceMonitor> performance_monitor_;  // From the first map on.
+  AccessVerifier access_verifier_;
   LayoutVerifier layout_verifier_;
   StripeWriterVerifier writer_verifier_;
   fragments::FragmentService fragments_{
       {id_, runtime_, network_, store_, manager_.get_map(), counters_,
-       std::bind_front(&Target::verify_client_put, this),
+       std::bind_front(&Target::verify_client_request, this),
        std::bind_front(&Target::send_to_manager, this),
        std::bind_front(&Target::start_reference_request, this),
        std::bind_front(&Target::submit_conversion, this), options_.collection},

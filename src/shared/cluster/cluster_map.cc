@@ -14,6 +14,8 @@ void ClusterMap::apply_update(const wire::MapUpdate& update) {
   scrub_generation = std::max(scrub_generation, update.scrub_generation());
   revoked_certificates.insert(update.revoked_certificates().begin(),
                               update.revoked_certificates().end());
+  for (const auto& entry : update.authorizations())
+    authorizations[entry.certificate_name()] = entry;
   for (const auto& target : update.targets()) targets[target.id()] = target;
   for (const auto& group : update.groups()) groups[group.id()] = group;
   for (const auto& set : update.stripe_sets()) stripe_sets[set.id()] = set;
@@ -66,6 +68,7 @@ wire::MapUpdate ClusterMap::make_snapshot() const {
   snapshot.set_thaw_revision(thaw_revision);
   snapshot.mutable_revoked_certificates()->Assign(revoked_certificates.begin(),
                                                   revoked_certificates.end());
+  for (const auto& [name, entry] : authorizations) *snapshot.add_authorizations() = entry;
   for (const auto& [id, session] : sessions) *snapshot.add_sessions() = session;
   for (const auto& [inode, truncation] : truncations) *snapshot.add_truncations() = truncation;
   for (const auto& [inode, byte_count] : unwritten_bytes) {
@@ -90,6 +93,21 @@ uint64_t ClusterMap::hash_placement() const {
     for (wire::StripeSet::Member& member : *set.mutable_members()) member.clear_watermark();
   }
   return std::hash<std::string>()(placement.SerializeAsString());
+}
+
+const wire::Authorization* ClusterMap::find_authorization(
+    const std::string& certificate_name) const {
+  const auto entry = authorizations.find(certificate_name);
+  return entry != authorizations.end() && !entry->second.is_removed() ? &entry->second : nullptr;
+}
+
+bool ClusterMap::may_use_session(const std::string& certificate_name, SessionId id) const {
+  if (authorizations.empty()) return true;
+  const auto session = sessions.find(id);
+  if (session == sessions.end()) return true;
+  const std::string& owner_name = session->second.restricted_certificate_name();
+  return owner_name.empty() ? find_authorization(certificate_name) == nullptr
+                            : owner_name == certificate_name;
 }
 
 bool ClusterMap::is_layout_uncertain(InodeId inode) const {

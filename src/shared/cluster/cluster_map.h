@@ -26,6 +26,7 @@ struct ClusterMap {
   std::map<InodeId, wire::Truncation> truncations;
   FileStateTable files;                     // Changes with the rest, but is not part of a snapshot.
   std::set<uint64_t> revoked_certificates;  // Serial numbers.
+  std::map<std::string, wire::Authorization> authorizations;  // By certificate name.
   std::set<InodeId> reserved_inodes;
   std::map<InodeId, uint64_t> unwritten_bytes;  // Of `reserved_inodes`. Clients lack it.
   std::map<TargetId, uint64_t> reserved_bytes;  // Lacks the targets that have none.
@@ -40,6 +41,11 @@ struct ClusterMap {
   // Hashes the targets, groups and stripe sets, except the commit points, which change unpublished.
   [[nodiscard]] uint64_t hash_placement() const;
 
+  // Returns null if the certificate is not restricted to directories.
+  [[nodiscard]] const wire::Authorization* find_authorization(
+      const std::string& certificate_name) const;
+  // False if the session exists, and an authorization separates it from the certificate (M16).
+  [[nodiscard]] bool may_use_session(const std::string& certificate_name, SessionId id) const;
   [[nodiscard]] bool is_writable_session(SessionId id) const {
     const auto session = sessions.find(id);
     return session != sessions.end() && !session->second.is_read_only();

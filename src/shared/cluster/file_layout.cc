@@ -61,6 +61,8 @@ Span locate_offset(const FileLayout& layout, uint64_t offset) {
   return span;
 }
 
+}  // namespace
+
 uint64_t compute_signature(uint64_t key, std::span<const uint64_t> fields) {
   std::array<uint64_t, EVP_MAX_MD_SIZE / sizeof(uint64_t)> digest{};
   SEAMFS_CHECK(HMAC(EVP_sha256(), &key, sizeof(key),
@@ -68,8 +70,6 @@ uint64_t compute_signature(uint64_t key, std::span<const uint64_t> fields) {
                     reinterpret_cast<unsigned char*>(digest.data()), nullptr));
   return digest.front();
 }
-
-}  // namespace
 
 Band FileLayout::get_band(uint64_t offset) const {
   if (!has_bands) return {0, kWholeFile};
@@ -119,6 +119,7 @@ FileLayout decode_layout(const wire::FileLayout& layout) {
                      layout.signature(),      layout.first_group(), layout.span_shift(),
                      layout.spans_per_size(), layout.has_bands()};
   decoded.is_created_write_once = layout.is_created_write_once();
+  decoded.access_token = layout.access_token();
   const int band_count = std::min(layout.band_indexes_size(), layout.band_strides_size());
   if (band_count > 0) decoded.band_strides = std::make_shared<BandStrides>();
   for (int index = 0; index < band_count; ++index) {
@@ -138,6 +139,7 @@ void encode_layout(const FileLayout& layout, wire::FileLayout* output) {
   output->set_spans_per_size(layout.spans_per_size);
   output->set_has_bands(layout.has_bands);
   output->set_is_created_write_once(layout.is_created_write_once);
+  output->set_access_token(layout.access_token);
 }
 
 void encode_band(const FileLayout& layout, uint64_t offset, wire::FileLayout* output) {
@@ -175,7 +177,7 @@ FileLayout unpack_layout(uint64_t packed, FileLayout layout) {
 FileLayout sign_layout(uint64_t key, FileLayout layout) {
   // The binding stops compiling when FileLayout gains a field, which must be signed too.
   auto& [inode, group_count, creation_revision, signature, first_group, span_shift, spans_per_size,
-         has_bands, band_strides, is_created_write_once] = layout;
+         has_bands, band_strides, is_created_write_once, access_token] = layout;
   const uint64_t spans = uint64_t{spans_per_size} << 32 | span_shift;
   const uint64_t flags = (has_bands ? 1 : 0) | (is_created_write_once ? 2 : 0);
   const auto fields =

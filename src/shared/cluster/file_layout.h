@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "shared/common/strided_range.h"
@@ -45,6 +46,7 @@ struct FileLayout {
   std::shared_ptr<BandStrides> band_strides;
   // A server whose map is older than `creation_revision` lacks the file's WRITE_ONCE mark (M14).
   bool is_created_write_once = false;
+  uint64_t access_token = 0;  // See sign_access(). 0 unless the holder has an authorization.
 
   [[nodiscard]] Band get_band(uint64_t offset) const;
   // Returns nothing for an unknown band.
@@ -66,7 +68,7 @@ struct FileLayout {
     return group - first_group < group_count;
   }
 
-  bool operator==(const FileLayout& other) const;  // Ignores `band_strides`.
+  bool operator==(const FileLayout& other) const;  // Ignores `band_strides` and the token.
 };
 
 // Omits the bands that have an invalid stride.
@@ -81,6 +83,9 @@ void encode_band(const FileLayout& layout, uint64_t offset, wire::FileLayout* ou
 uint64_t pack_layout(const FileLayout& layout);
 // Returns `layout` with the fields that pack_layout() has put into `packed`.
 FileLayout unpack_layout(uint64_t packed, FileLayout layout);
+
+// Returns the first 64 bits of an HMAC.
+uint64_t compute_signature(uint64_t key, std::span<const uint64_t> fields);
 
 // Returns `layout` with the signature that proves to a server that the manager has issued it.
 // Only managers and servers know `key`.

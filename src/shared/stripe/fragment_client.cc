@@ -57,6 +57,9 @@ void FragmentClient::submit(TargetId target, wire::FragmentRequest request,
   const TimePoint now = runtime_.get_time();
   if (link.pending.empty()) link.last_progress_time = now;
   request.set_request_id(++last_request_id_);
+  if (request.has_get() && access_token_source_) {
+    request.mutable_get()->set_access_token(access_token_source_(request.inode()));
+  }
   const uint64_t window_bytes =
       kRequestOverheadBytes + count_bytes(payload) + decode_range(request.get().range()).size();
   link.pending.emplace_hint(

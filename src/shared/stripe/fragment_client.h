@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "shared/cluster/cluster_map.h"
@@ -36,6 +37,10 @@ class FragmentClient final : private ConnectionHandler {
   // Connects to every target, a few at a time, so that no request waits for a TLS handshake. Does
   // nothing in a very large cluster.
   void preconnect_targets();
+  // `source` returns the FileLayout::access_token for the gets of a file.
+  void set_access_token_source(std::function<uint64_t(InodeId)> source) {
+    access_token_source_ = std::move(source);
+  }
   void handle_map_change();
   // Closes all connections. No callback runs afterwards.
   void stop();
@@ -70,6 +75,7 @@ class FragmentClient final : private ConnectionHandler {
   Runtime& runtime_;
   Network& network_;
   const ClusterMap& map_;
+  std::function<uint64_t(InodeId)> access_token_source_;
   bool is_stopped_ = false;
   uint64_t last_request_id_ = 0;
   std::map<TargetId, Link> links_;

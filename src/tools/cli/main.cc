@@ -45,6 +45,7 @@ int main(int argument_count, char** arguments) {
   seamfs::add_protection_commands(app);
   seamfs::add_reservation_commands(app);
   seamfs::add_quota_commands(app);
+  seamfs::add_authorize_command(app);
   seamfs::add_event_commands(app);
   seamfs::add_admin_commands(app);
   seamfs::add_backup_commands(app);

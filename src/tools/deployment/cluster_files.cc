@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <random>
-#include <regex>
 #include <sstream>
 
+#include "shared/common/client_name.h"
 #include "shared/common/durable_file.h"
 #include "shared/common/escape.h"
 #include "shared/config/settings_reader.h"
@@ -65,25 +65,18 @@ class ClusterFileWriter {
 
   // Returns for each client that is to be written whether it is read-only.
   [[nodiscard]] Result<std::map<std::string, bool>> list_clients() const {
-    static const std::regex kValidName(
-        "(?!(admin|authority|cluster)$|(server|manager|etcd)-\\d+$)\\w[\\w.-]{0,59}");
     std::map<std::string, bool> clients{{"client", false}};
     std::map<std::string, bool> known_clients = clients;
     for (const fs::path& path : list_certificates()) {
       const std::string name = path.parent_path().filename();
-      if (!std::regex_match(name, kValidName) || known_clients.contains(name)) continue;
+      if (!validate_client_name(name) || known_clients.contains(name)) continue;
       const auto certificate = read_certificate_file(path);
       SEAMFS_RETURN_IF_ERROR(certificate);
       if (certificate->role == Role::kClient) known_clients[name] = certificate->info.is_read_only;
     }
     for (const bool is_read_only : {false, true}) {
       for (const auto& name : is_read_only ? options_.extra_readers : options_.extra_clients) {
-        if (!std::regex_match(name, kValidName)) {
-          return make_error(EINVAL,
-                            "client name {} is reserved, or is not 1 to 60 letters, digits, "
-                            "dots, dashes and underscores",
-                            quote_bytes(name));
-        }
+        SEAMFS_RETURN_IF_ERROR(validate_client_name(name));
         if (known_clients.try_emplace(name, is_read_only).first->second != is_read_only) {
           return make_error(EEXIST, "client {} exists and {} read-only: choose another name",
                             quote_bytes(name), is_read_only ? "is not" : "is");

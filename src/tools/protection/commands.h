@@ -11,6 +11,7 @@ void add_protection_commands(CLI::App& app);
 void add_reservation_commands(CLI::App& app);
 // quota set, remove and list.
 void add_quota_commands(CLI::App& app);
+void add_authorize_command(CLI::App& app);
 // trash and audit.
 void add_event_commands(CLI::App& app);
 

@@ -1,4 +1,5 @@
 #include "client/data/leases/held_locks.h"
+#include "shared/cluster/access_token.h"
 
 namespace seamfs::client {
 namespace {
@@ -60,6 +61,7 @@ void HeldLocks::fill_report(GroupId group, wire::LeaseReport& report) {
   for (auto entry = holdings_.lower_bound({.group = group});
        entry != holdings_.end() && entry->first.group == group; ++entry) {
     const Holding& holding = entry->second;
+    add_access_token(entry->first.inode, holding.access_token, report);
     for (const RangeSet* ranges : {&holding.shared, &holding.exclusive}) {
       for (const ByteRange range : ranges->list_ranges()) {
         wire::FileLock* lock = report.add_locks();
@@ -153,6 +155,7 @@ void HeldLocks::apply_grant(const Operation& operation) {
   const wire::FileLock& lock = operation.request.lock();
   const ByteRange range = decode_range(lock.range());
   Holding& holding = holdings_[operation.owner];
+  holding.access_token = operation.layout.access_token;
   const std::vector<ByteRange> parts =
       operation.request.keeps_exclusive() ? holding.exclusive.list_gaps(range) : std::vector{range};
   for (const ByteRange part : parts) {

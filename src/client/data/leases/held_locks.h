@@ -38,6 +38,7 @@ class HeldLocks {
   struct Holding {
     RangeSet shared;
     RangeSet exclusive;
+    uint64_t access_token = 0;  // Of the last grant.
     uint32_t process_id = 0;
   };
   struct Operation {

@@ -83,7 +83,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
     request.reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
     return {};
   }
-  if (inode == kRootInode && is_probe_request(request)) {
+  if (inode == request.mount.root.get_inode() && is_probe_request(request)) {
     // The permission check of a probe needs no times, for which it could wait for a manager.
     const auto root = request.mount.client.call(&Client::get_inode, inode);
     SEAMFS_RETURN_IF_ERROR(root);

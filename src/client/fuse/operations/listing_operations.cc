@@ -48,7 +48,7 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
       return make_error(ENOENT, "directory={} was removed", inode);
     }
     SEAMFS_RETURN_IF_ERROR(directory);
-    add_entry("..", std::max(directory->parent(), kRootInode), S_IFDIR);
+    add_entry("..", inode == request.mount.root.get_inode() ? inode : directory->parent(), S_IFDIR);
   }
   while (offset >= kDotEntryCount) {
     const auto entry = reader.get_entry(offset - kDotEntryCount);

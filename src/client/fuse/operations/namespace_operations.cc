@@ -16,11 +16,13 @@ constexpr Duration kPathLookupTimeout = std::chrono::seconds(2);
 constexpr Duration kLastPathLookupTimeout = std::chrono::milliseconds(250);
 constexpr Duration kMoveRetryInterval = std::chrono::microseconds(200);
 
-// Returns the path from the root. Concurrent renames can make it wrong.
-Result<std::filesystem::path> find_path(BlockingClient& client, const EntryName& entry) {
+// Returns the path from the mount's root, or fails with EXDEV. Concurrent renames can make it
+// wrong.
+Result<std::filesystem::path> find_path(MountState& mount, const EntryName& entry) {
   std::filesystem::path path = entry.name;
-  for (InodeId id = entry.parent; id != kRootInode;) {
-    const auto name = client.call(&Client::get_inode_name, id);
+  for (InodeId id = entry.parent; id != mount.root.get_inode();) {
+    if (id == kRootInode) return make_error(EXDEV, "the entry is outside the mount's directory");
+    const auto name = mount.client.call(&Client::get_inode_name, id);
     SEAMFS_RETURN_IF_ERROR(name);
     path = name->name / path;
     if (path.native().size() >= PATH_MAX) {
@@ -33,7 +35,7 @@ Result<std::filesystem::path> find_path(BlockingClient& client, const EntryName&
 
 // Returns 0 or the errno of the kernel's lookup of `entry`.
 int look_up_in_kernel(MountState& mount, const EntryName& entry, Duration timeout) {
-  const auto path = find_path(mount.client, entry);
+  const auto path = find_path(mount, entry);
   const Status status =
       path ? mount.probe.look_up_path(*path, timeout) : std::unexpected(path.error());
   return status ? 0 : status.error().code;
@@ -44,7 +46,8 @@ int look_up_in_kernel(MountState& mount, const EntryName& entry, Duration timeou
 int try_move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry,
                     Duration timeout = kPathLookupTimeout) {
   const int error_code = look_up_in_kernel(mount, entry, timeout);
-  if (error_code != ESTALE && error_code != ETIMEDOUT && error_code != ENOENT) {
+  if (error_code != ESTALE && error_code != ETIMEDOUT && error_code != ENOENT &&
+      error_code != EXDEV) {
     inode.set_entry(entry);
   }
   return error_code;
@@ -286,8 +289,9 @@ Status handle_remove(Request& request, fuse_ino_t parent, const char* name) {
   return status;
 }
 
-Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
-                     const char* new_name, unsigned flags) {
+Status handle_rename(Request& request, fuse_ino_t parent, const char* name,
+                     fuse_ino_t new_parent_node, const char* new_name, unsigned flags) {
+  const InodeId new_parent = request.mount.root.translate_node(new_parent_node);
   if ((flags & ~RENAME_NOREPLACE) != 0) return make_error(EINVAL, "rename flags {:#x}", flags);
   wire::NamespaceRequest::Rename rename;
   rename.set_new_parent(new_parent);
@@ -311,6 +315,16 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name, fuse
 }
 
 }  // namespace
+
+bool resolve_root(Request& request) {
+  MountState& mount = request.mount;
+  if (mount.root.get_inode() != 0) return true;
+  const uint64_t id = mount.requests.insert(request, kRootInode, HandlerKind::kQuery);
+  const Status status = mount.root.resolve_inode(mount.client);
+  if (!status) request.reply(fuse_reply_err, status.error().code);
+  mount.requests.erase(id);
+  return status.has_value();
+}
 
 bool is_probe_request(const Request& request) {
   return tgkill(getpid(), request.caller.pid, 0) == 0;
@@ -349,7 +363,7 @@ fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
 }
 
 void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& directory) {
-  if (inode.id == kRootInode || inode.parent == directory.parent()) return;
+  if (inode.id == mount.root.get_inode() || inode.parent == directory.parent()) return;
   if (const auto name = mount.client.call(&Client::get_inode_name, inode.id)) {
     try_move_dentry(mount, inode, {name->directory, name->name});
   }
@@ -363,11 +377,15 @@ bool update_dentry(MountState& mount, InodeId directory) {
   if (old_entry.parent == 0) return true;
   if (!name) {
     // A lookup that finds another inode or none drops the dentry.
-    if (name.error().code == ESTALE) look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+    if (name.error().code == ESTALE || name.error().code == EACCES)
+      look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
     return true;
   }
   const EntryName entry{name->directory, name->name};
-  if (entry != old_entry) try_move_dentry(mount, *inode, entry);
+  if (entry != old_entry && try_move_dentry(mount, *inode, entry) == EXDEV) {
+    look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+    return true;
+  }
   return name->is_leased && inode->get_entry() == entry;
 }
 

@@ -10,12 +10,14 @@
 #include "client/fuse/kernel/size_refresher.h"
 #include "client/fuse/lock_registry.h"
 #include "client/fuse/lookup_history.h"
+#include "client/fuse/mount_root.h"
 #include "client/fuse/name_resolver.h"
 #include "client/fuse/request.h"
 #include "client/fuse/request_poller.h"
 
 // The FUSE request handlers. Each blocks its worker thread, and libfuse starts another worker when
-// all are busy. FUSE node IDs are inode numbers and file handles are the Client's.
+// all are busy. FUSE node IDs are inode numbers, except that of the root, and file handles are the
+// Client's.
 
 namespace seamfs {
 
@@ -26,6 +28,7 @@ bool update_dentry(MountState& mount, InodeId directory);
 // The user data of the FUSE session.
 struct MountState {
   BlockingClient& client;
+  MountRoot root;
   InodeProbe probe;
   DeviceFilter device;
   KernelNotifier notifier;
@@ -42,12 +45,17 @@ struct MountState {
   DirectoryFollower directories{client, [this](InodeId id) { return update_dentry(*this, id); }};
 };
 
+// Otherwise replies with the error. Waits for the cluster if the mount has started without it.
+bool resolve_root(Request& request);
+
 // Adapts a handler that returns a Status. Unless the handler has replied, that is the reply.
 template <auto kHandler, HandlerKind kKind = HandlerKind::kChange, typename... Arguments>
-void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... arguments) {
+void run_handler(fuse_req_t fuse_request, fuse_ino_t node_id, Arguments... arguments) {
   Request request(fuse_request);
+  if (!resolve_root(request)) return;
+  const InodeId inode = request.mount.root.translate_node(node_id);
   const bool is_back_to_back = request.mount.poller.is_back_to_back();
-  if (inode == kRootInode) ++request.mount.sizes.root_request_count;
+  if (node_id == kRootInode) ++request.mount.sizes.root_request_count;
   RequestTable& requests = request.mount.requests;
   const uint64_t id = requests.insert(request, inode, kKind);
   DeviceFilter::wait_for_earlier_requests();
@@ -56,7 +64,7 @@ void run_handler(fuse_req_t fuse_request, fuse_ino_t inode, Arguments... argumen
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
   request.mount.device.finish_request();
   requests.erase(id);
-  if (inode == kRootInode) --request.mount.sizes.root_request_count;
+  if (node_id == kRootInode) --request.mount.sizes.root_request_count;
   request.mount.poller.finish_request(is_back_to_back);
 }
 

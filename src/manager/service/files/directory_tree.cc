@@ -497,6 +497,7 @@ Status DirectoryTree::check_outside_subtree(InodeRecord directory, InodeId ances
 void DirectoryTree::link_entry(InodeRecord& directory, const std::string& name,
                                InodeRecord& child) {
   add_link(child, directory.inode().id(), name);
+  child.clear_former_ancestors();
   projects_.recount_names(child);
   inodes_.save_inode(child);
   const wire::Inode& inode = child.inode();
@@ -541,6 +542,7 @@ wire::NamespaceReply DirectoryTree::drop_link(InodeRecord record, const AuditedA
     if (S_ISREG(inode.mode()) && !skips_trash) trash_.add_name(event);
   } else if (S_ISREG(inode.mode())) {
     record.set_deletion_event(event.id());
+    *record.mutable_former_ancestors() = event.origin().ancestors();
     inodes_.save_inode(record);
     trash_.add_file(event, skips_trash);
   } else {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "manager/service/files/access_resolver.h"
 #include "manager/service/files/inode_links.h"
 #include "manager/service/storage/keys.h"
 #include "shared/common/test_hooks.h"
@@ -25,6 +26,9 @@ Result<wire::FileOrigin> TrashTable::find_origin(const metadata::InodeRecord& fi
                                                  const std::string& name) {
   wire::FileOrigin origin;
   origin.set_link_time_ns(get_link_time_ns(file, directory.inode().id(), name));
+  const auto chain = AccessResolver(inodes_).find_chain(directory.inode().id());
+  SEAMFS_RETURN_IF_ERROR(chain);
+  origin.mutable_ancestors()->Assign(chain->begin(), chain->end());
   while (directory.inode().id() != kRootInode &&
          origin.directories_size() < kMaxOriginDirectories) {
     origin.set_link_time_ns(std::max(origin.link_time_ns(), directory.link_time_ns()));

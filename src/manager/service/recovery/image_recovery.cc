@@ -1,5 +1,6 @@
 #include "manager/service/recovery/image_recovery.h"
 
+#include <spdlog/spdlog.h>
 #include "manager/service/recovery/map_recovery.h"
 #include "manager/service/recovery/stripe_set_recovery.h"
 #include "manager/service/storage/map_records.h"
@@ -114,6 +115,40 @@ void forget_open_files(MetadataImage& image) {
   }
 }
 
+// Returns the certificates whose authorization has changed in a history that the image lacks.
+std::set<std::string> list_changed_authorizations(const DiskInventory& inventory,
+                                                  const metadata::Head& head) {
+  std::set<std::string> names;
+  for (const auto& [id, entry] : inventory.disks) {
+    const wire::SavedState& state = entry.description.state();
+    for (const wire::Authorization& authorization : state.map().authorizations()) {
+      if (!authorization.is_removed() &&
+          (state.revision_key() != head.revision_key() ||
+           !RevisionCheck::has_revision(head, authorization.revision()))) {
+        names.insert(authorization.certificate_name());
+      }
+    }
+  }
+  return names;
+}
+
+// The image's directories may hold other files than a later authorization was meant for, so that
+// gives no access until an operator repeats it. All keys change, because files have moved (M16).
+void recover_authorizations(const std::set<std::string>& changed_names, Runtime& runtime,
+                            MetadataImage& image) {
+  for (const std::string& name : changed_names) {
+    spdlog::warn("certificate {} has no access until `seamfs authorize` is repeated for it", name);
+    wire::Authorization record;
+    record.set_certificate_name(name);
+    image.put_record(keys::make_authorization_key(name), record);
+  }
+  for (auto& record : image.parse_records<wire::Authorization>(keys::kAuthorization)) {
+    record.set_revision(image.head.revision());
+    record.set_key(runtime.generate_random());
+    image.put_record(keys::make_authorization_key(record.certificate_name()), record);
+  }
+}
+
 void keep_running_processes(const DiskInventory& inventory, MetadataImage& image) {
   std::map<ServerId, uint64_t> nonces;
   for (const auto& [id, entry] : inventory.disks) {
@@ -167,6 +202,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
   report.set_is_exact(is_image_exact(inventory, image));
   report_missing_disks(inventory.list_missing_disks(map), image.head, report);
   const Revision diverged_revision = find_diverged_revision(inventory, image.head);
+  const auto changed_authorizations = list_changed_authorizations(inventory, image.head);
   skip_revisions(inventory, runtime, store_head, image.head);
   skip_identifiers(inventory, runtime, image.head);
   report.set_revision(image.head.revision());
@@ -184,6 +220,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     write_map_records(map, image);
     map.files = std::move(previous_files);
     keep_running_processes(inventory, image);
+    if (SEAMFS_RULE("M16.recovery")) recover_authorizations(changed_authorizations, runtime, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);
     image.erase_records(keys::kOpenTrash);

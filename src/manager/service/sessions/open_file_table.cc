@@ -20,7 +20,7 @@ void OpenFileTable::load_files(const metadata::SessionRecord& record) {
 }
 
 Status OpenFileTable::declare_files(const Request& request) {
-  SEAMFS_RETURN_IF_ERROR(table_.check_request(request));
+  SEAMFS_RETURN_IF_ERROR(table_.check_active(request.message.session()));
   const SessionId id = request.message.session();
   Files& declared = files_.at(id);
   const wire::DeclareFiles& files = request.message.declare_files();

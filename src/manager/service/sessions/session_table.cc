@@ -78,6 +78,10 @@ Result<SessionState*> SessionTable::create_session(const Request& request) {
   session.record.set_process_id(open.process_id());
   session.record.set_open_nonce(open.nonce());
   session.record.mutable_session()->set_is_read_only(request.peer.certificate.is_read_only);
+  if (state_.map.find_authorization(request.peer.certificate.name) != nullptr) {
+    session.record.mutable_session()->set_restricted_certificate_name(
+        request.peer.certificate.name);
+  }
   set_peer(request.peer, session.record);
   session.record.set_timeout_ms(state_.context.options.session_timeout / 1ms);
   session.record.mutable_session()->set_timeout_ms(session.record.timeout_ms());
@@ -110,6 +114,16 @@ void SessionTable::evict_certificate(uint64_t serial) {
       start_expiry(session, "its certificate is revoked");
     }
   }
+}
+
+uint32_t SessionTable::evict_certificate_name(const std::string& name) {
+  uint32_t session_count = 0;
+  for (auto& [id, session] : sessions_) {
+    if (session.record.certificate_name() != name || !is_active(id)) continue;
+    start_expiry(session, "its certificate has lost access to directories");
+    ++session_count;
+  }
+  return session_count;
 }
 
 void SessionTable::end_session(SessionState& session) {

@@ -45,6 +45,8 @@ class SessionTable {
   // As start_expiry(), unless the session is expiring.
   Status evict_session(SessionId id, std::string_view reason);
   void evict_certificate(uint64_t serial);
+  // Returns the number of sessions that begin to expire.
+  uint32_t evict_certificate_name(const std::string& name);
   // Destroys `session`.
   void end_session(SessionState& session);
   // Stores and publishes the session.

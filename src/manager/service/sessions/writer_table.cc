@@ -55,14 +55,24 @@ void WriterTable::record_report(
   if (!sessions_.is_active(id)) return;
   SessionState& session = sessions_.get_sessions().at(id);
   ++session.write_report_count;
+  const bool is_restricted =
+      state_.map.find_authorization(session.record.certificate_name()) != nullptr;
   session.writes.assign(writes.begin(),
                         writes.begin() + std::min(writes.size(), kMaxReportedWriters));
   for (wire::WriteProgress& progress : session.writes) {
     progress.DiscardUnknownFields();
+    // A declaration shows that a restricted certificate has access to the file (M16).
     const bool is_declared =
-        progress.is_closed() || open_files_.may_have_open(id, progress.inode());
+        is_restricted ? open_files_.get_declared_files(id).contains(progress.inode()) ||
+                            has_writer(progress.inode(), {id, progress.handle()})
+                      : progress.is_closed() || open_files_.may_have_open(id, progress.inode());
     if (is_declared && !session.record.session().is_read_only()) record_progress(session, progress);
   }
+}
+
+bool WriterTable::has_writer(InodeId inode, WriterKey key) const {
+  const auto file = files_.find(inode);
+  return file != files_.end() && file->second.writers.contains(key);
 }
 
 void WriterTable::record_progress(const SessionState& session,

@@ -53,6 +53,7 @@ class WriterTable {
     bool has_running_writer = false;
   };
 
+  [[nodiscard]] bool has_writer(InodeId inode, WriterKey key) const;
   void record_progress(const SessionState& session, const wire::WriteProgress& progress);
   // Returns false if the writer is obsolete.
   bool update_state(const File& file, Writer& writer);

@@ -19,6 +19,7 @@ inline constexpr const char* kHead = kHeadKey;
 
 // A new leader loads all keys with this prefix.
 inline constexpr std::string_view kState = "state/";
+inline constexpr std::string_view kAuthorization = "state/authorization/";
 inline constexpr std::string_view kChangingFile = "state/changing_file/";
 inline constexpr std::string_view kGroup = "state/group/";
 inline constexpr std::string_view kLossLimit = "state/loss/";
@@ -56,6 +57,10 @@ inline uint64_t parse_id(std::string_view prefix, std::string_view key) {
 
 inline std::string make_entry_key(InodeId directory, std::string_view name) {
   return make_key(kEntry, directory).append("/").append(name);
+}
+
+inline std::string make_authorization_key(std::string_view certificate_name) {
+  return std::string(kAuthorization).append(certificate_name);
 }
 
 inline std::string make_result_key(SessionId session, uint64_t request_id) {

@@ -75,11 +75,16 @@ Status FragmentService::start_request(const Requester& requester, Role peer_role
                                       const wire::FragmentRequest& request, ExtentList extents) {
   const auto address = decode_address(request);
   SEAMFS_RETURN_IF_ERROR(address);
+  const auto verify_request = [&] {
+    if (peer_role == Role::kServer) return Status();
+    return context_.verify_client_request(requester.connection, request);
+  };
   if (request.has_get()) {
     // Until the manager admits the disk, it may hold another installation's stripes (M12).
     if (context_.map.revision == 0) {
       return make_error(EAGAIN, "target {} has no map yet", context_.target);
     }
+    SEAMFS_RETURN_IF_ERROR(verify_request());
     read_fragment(requester, *address, request.epoch(), decode_range(request.get().range()));
     return {};
   }
@@ -90,7 +95,7 @@ Status FragmentService::start_request(const Requester& requester, Role peer_role
     return make_error(EINVAL, "the layout is not that of inode {}", address->inode);
   }
   // A server derives the layout of a stripe that it makes from inline bytes.
-  if (peer_role != Role::kServer) SEAMFS_RETURN_IF_ERROR(context_.verify_client_put(request));
+  SEAMFS_RETURN_IF_ERROR(verify_request());
   puts_.add_put({requester, *address, request.epoch(), *shape, std::move(extents),
                  request.put().has_new_bytes()});
   return {};

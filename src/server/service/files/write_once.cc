@@ -56,9 +56,9 @@ void separate_repeated_extents(Store& store, const ClusterMap& map,
 }
 
 Status StripeWriterVerifier::verify_put(uint64_t key, const ClusterMap& map,
-                                        const wire::FragmentRequest& request) {
+                                        const wire::FragmentRequest& request, bool is_restricted) {
   const wire::FragmentRequest::Put& put = request.put();
-  if ((!put.layout().is_created_write_once() &&
+  if ((!is_restricted && !put.layout().is_created_write_once() &&
        !fragments::has_immutable_bytes(map, request.inode())) ||
       !SEAMFS_RULE("M14.fragment")) {
     return {};
@@ -72,7 +72,8 @@ Status StripeWriterVerifier::verify_put(uint64_t key, const ClusterMap& map,
   const bool has_ended = map.revision >= put.session_revision() && !map.sessions.contains(session);
   if (entry->second == put.session_signature() && !has_ended) return {};
   return make_error(
-      EPERM, "inode={} is write-once or sealed, and the sender of stripe={} lacks session={}",
+      EPERM,
+      "inode={} accepts only a stripe's writer, and the sender of stripe={} lacks session={}",
       request.inode(), request.stripe(), session);
 }
 

@@ -24,11 +24,13 @@ void separate_repeated_extents(Store& store, const ClusterMap& map,
                                const replication::FindingList& findings, Request& flush);
 
 // A holder never replaces a fragment, but another member could be given a copy with other bytes. So
-// only the live session that a stripe's ID names may store its fragments.
+// only the live session that a stripe's ID names may store its fragments. That also applies to all
+// files of a restricted certificate, whose forged ID could close another session's stripes (M16).
 class StripeWriterVerifier {
  public:
   // `request` is a client's put with a verified layout. Fails with EPERM.
-  Status verify_put(uint64_t key, const ClusterMap& map, const wire::FragmentRequest& request);
+  Status verify_put(uint64_t key, const ClusterMap& map, const wire::FragmentRequest& request,
+                    bool is_restricted);
 
  private:
   uint64_t key_ = 0;
