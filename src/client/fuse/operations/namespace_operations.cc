@@ -163,11 +163,15 @@ Status reply_entry(Request& request, const Result<FileAttributes>& attributes) {
 }
 
 // The kernel sends "." and ".." only to decode a file handle, which holds an inode number (M4).
-Result<wire::Inode> look_up_file_handle(BlockingClient& client, InodeId id, bool is_parent) {
-  auto inode = client.call(&Client::get_inode, id);
+Result<wire::Inode> look_up_file_handle(MountState& mount, InodeId id, bool is_parent) {
+  auto inode = mount.client.call(&Client::get_inode, id);
   SEAMFS_RETURN_IF_ERROR(inode);
   if (inode->link_count() == 0) return make_error(ENOENT, "inode={} was deleted", id);
-  return is_parent ? client.call(&Client::get_inode, inode->parent()) : inode;
+  if (!is_parent) return inode;
+  if (inode->parent() == kRootInode && mount.root.get_inode() != kRootInode) {
+    return make_error(ENOENT, "the parent of inode={} is outside the mount's directory", id);
+  }
+  return mount.client.call(&Client::get_inode, inode->parent());
 }
 
 // The kernel sends GETATTR before it shows a size or opens a file, so this asks no server.
@@ -182,7 +186,7 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
   const bool is_parent = std::string_view(name) == "..";
   const bool is_file_handle = is_parent || std::string_view(name) == ".";
   const auto inode = [&] {
-    if (is_file_handle) return look_up_file_handle(client, parent, is_parent);
+    if (is_file_handle) return look_up_file_handle(request.mount, parent, is_parent);
     return probe_name ? client.call(&Client::get_inode, probe_name->inode)
                       : look_up_entry(request, {parent, name});
   }();
@@ -198,6 +202,7 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
       sizes.raise_size(*kernel_inode);
   }
   fuse_entry_param entry = register_entry(request.mount, {*inode, inode->symlink_target().size()});
+  if (is_file_handle && entry.ino == request.mount.root.get_inode()) entry.ino = kRootInode;
   if (S_ISDIR(inode->mode()) && !is_file_handle) {
     record_directory_entry(request, inode->id(), {parent, name});
   }
@@ -213,7 +218,7 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
 
 void handle_forget(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
-  mount.inodes.forget_lookups(inode, lookup_count);
+  mount.inodes.forget_lookups(mount.root.translate_node(inode), lookup_count);
   if (inode == InodeProbe::kDirectoryId) mount.probe.cache_directory(Duration::zero());
   fuse_reply_none(request);
 }
