@@ -437,6 +437,23 @@ def test_interrupted_copy_that_was_truncated_is_refused(source, tmp_path):
     run_seamfs("verify", tmp_path / "copy")
 
 
+@pytest.mark.parametrize("destination", ["local", "cluster"], indirect=True)
+@pytest.mark.parametrize("offset", [0, 5 * MIB], ids=["record", "hole"])
+def test_interrupted_copy_that_was_overwritten_is_refused(source, destination, restored, offset):
+    for record_offset in (0, 2 * PIECE_SIZE):
+        write_at(source.path / "line", record_offset, b"record")
+    arguments = (source / "line", destination / "line")
+    run_copy(*arguments)
+    write_at(source.path / "line", 3 * PIECE_SIZE, os.urandom(15 * MIB))
+    with start_copy(*arguments, "--bandwidth", "1MB"):
+        wait_until(lambda: (destination.path / "line").stat().st_size > 3 * PIECE_SIZE)
+    write_at(destination.path / "line", offset, b"other")
+    for _ in range(2):
+        expect_failure("pass --repair", "copy", *arguments)
+    run_copy(*arguments, "--repair")
+    assert_same_file(source, destination, restored)
+
+
 def test_restore_refuses_a_subdirectory_without_its_manifests(source, restored, tmp_path):
     (source.path / "day").mkdir()
     write_survey(source.path / "day" / "line", 10, missing_records=[4])

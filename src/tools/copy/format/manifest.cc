@@ -36,6 +36,7 @@ void visit_fields(SegmentRecord& value, auto visit) {
   visit("end", value.end);
   visit("source_key", value.source_key);
   visit("token", value.token);
+  visit("copy_token", value.copy_token);
   visit("upload_generations", value.upload_generations);
 }
 

@@ -36,6 +36,8 @@ struct SegmentRecord {
   // The segment has all changes up to `token`, if Manifest::get_source_key() is still `source_key`.
   std::string source_key;
   std::string token;
+  // From CopyData::list_changes(), for a state of the copy that `contents` describes. May be empty.
+  std::string copy_token;
   // For S3, by the offset of a piece: Manifest::assembly_count at its last upload.
   std::map<uint64_t, uint64_t> upload_generations;
 };
@@ -63,7 +65,7 @@ struct Manifest {
   std::string token;   // The copy has all changes up to this ChangeList::token.
 
   std::string copy_identity;  // Empty until the file or object exists.
-  std::string copy_stamp;     // Unless the state is kUpdating.
+  std::string copy_stamp;     // Of a state of the copy that no other program had changed.
 
   std::string upload_id;  // Of the S3 multipart upload that receives the pieces directly.
   uint64_t assembly_count = 0;

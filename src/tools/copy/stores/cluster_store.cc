@@ -194,7 +194,7 @@ class ClusterStore : public Store {
     auto file = access == CopyAccess::kRead ? ClusterFile::open(*client_, path, O_RDONLY)
                                             : open_for_writing(path, manifest.attributes);
     SEAMFS_RETURN_IF_ERROR(file);
-    return make_in_place_copy(std::move(*file), {.has_exact_holes = true});
+    return make_in_place_copy(std::move(*file), {.has_exact_holes = true, .tracks_changes = true});
   }
 
  private:

@@ -20,6 +20,15 @@ class InPlaceCopy : public CopyData {
     return std::move(changes->ranges);
   }
 
+  Result<ChangeList> list_changes(ByteRange range, const std::string& token,
+                                  uint64_t unit) override {
+    const std::string prefix = get_identity() + " ";
+    auto changes = file_->list_changes(
+        range, token.starts_with(prefix) ? token.substr(prefix.size()) : "", unit);
+    if (changes) changes->token.insert(0, prefix);
+    return changes;
+  }
+
   Status read(Piece& piece, const SegmentRecord& /*record*/) override {
     file_->drop_cache(piece.range);
     Status status = file_->read(piece);

@@ -53,6 +53,7 @@ class CopyData {
     bool has_exact_holes = false;  // Otherwise holes can read as written zeros.
     bool checks_writes = true;     // Otherwise only reading shows that the bytes have arrived.
     bool is_readable = true;
+    bool tracks_changes = false;  // Otherwise list_changes() must not be called.
   };
   using RecordLoader = std::function<Result<SegmentRecord>(uint64_t offset)>;
 
@@ -65,6 +66,11 @@ class CopyData {
   virtual Result<std::optional<uint64_t>> get_size() = 0;
   // Lists the units in `range` that may have bytes which no record describes.
   virtual Result<RangeSet> list_data(ByteRange range, uint64_t unit) = 0;
+  // As SourceFile::list_changes(). The token of another file counts as empty.
+  virtual Result<ChangeList> list_changes(ByteRange /*range*/, const std::string& /*token*/,
+                                          uint64_t /*unit*/) {
+    return make_error(ENOTSUP, "the store does not track the changes of a copy");
+  }
   // As SourceFile::read(), from the storage and not from a cache. `record` is the stored one.
   virtual Status read(Piece& piece, const SegmentRecord& record) = 0;
   // Stores `ranges` of `piece`, which `contents` describes, and returns the bytes sent.

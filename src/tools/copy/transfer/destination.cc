@@ -23,6 +23,13 @@ constexpr size_t kMaxCachedRecordCount = 8;
 
 }  // namespace
 
+std::unexpected<Error> make_changed_copy_error(const Location& file) {
+  return make_error(EEXIST,
+                    "refusing to overwrite {}, which has changed since it was copied; see `seamfs "
+                    "verify`, and pass --repair to overwrite it",
+                    file.quote());
+}
+
 Result<std::unique_ptr<Destination>> Destination::open(const Location& file,
                                                        const std::string& origin,
                                                        const std::string& source_identity,
@@ -107,6 +114,8 @@ Status Destination::check_unchanged(const EntryStatus& status) {
                        ? status.attributes.size == 0 && file_.store->is_file_system()
                        : status.identity == manifest_.copy_identity;
     if (is_unchanged && file_.store->is_file_system()) {
+      // A cluster's modification time can lag, and its tokens make the verification cheap.
+      needs_verification_ = file_.store->is_cluster() || status.stamp != manifest_.copy_stamp;
       const auto recorded_end = find_recorded_end();
       SEAMFS_RETURN_IF_ERROR(recorded_end);
       // Another shard may have extended the file since `status` was read.
@@ -129,10 +138,7 @@ Status Destination::check_unchanged(const EntryStatus& status) {
     }
   }
   if (is_unchanged) return {};
-  return make_error(EEXIST,
-                    "refusing to overwrite {}, which has changed since it was copied; see `seamfs "
-                    "verify`, and pass --repair to overwrite it",
-                    file_.quote());
+  return make_changed_copy_error(file_);
 }
 
 Result<uint64_t> Destination::find_recorded_end() const {
@@ -198,7 +204,7 @@ Status Destination::save_manifest(State state) {
       return make_error(ESTALE, "{} was deleted or replaced during the copy", file_.quote());
     }
     manifest_.copy_identity = identity;
-    manifest_.copy_stamp = *status ? (*status)->stamp : "";
+    manifest_.copy_stamp = *status && !needs_verification_ ? (*status)->stamp : "";
     stored_attributes_ = *status ? (*status)->attributes : Attributes{};
   }
   return save_state(state);
@@ -341,9 +347,18 @@ Status Destination::commit(Manifest manifest) {
   manifest_.attributes = std::move(manifest.attributes);
   manifest_.segment_digests = std::move(manifest.segment_digests);
   manifest_.token = std::move(manifest.token);
-  is_uncertain_ = false;
+  is_uncertain_ = needs_verification_ = false;
   replaced_bytes_.reset();
   return stays_complete ? directory_.save_manifest(manifest_) : save_manifest(State::kSaved);
+}
+
+Status Destination::record_interruption() {
+  if (manifest_.state != State::kUpdating || needs_verification_ ||
+      context_.options.shard_count > 0 || !data_->get_traits().is_in_place ||
+      data_->get_traits().tracks_changes) {
+    return {};
+  }
+  return save_manifest(State::kUpdating);
 }
 
 Status Destination::copy_extended_attributes() {

@@ -6,6 +6,9 @@
 
 namespace seamfs::copy {
 
+// `file` differs from its manifest.
+std::unexpected<Error> make_changed_copy_error(const Location& file);
+
 // One copy that this process may change: its ownership, its lock and the states of its manifest.
 class Destination {
  public:
@@ -24,6 +27,8 @@ class Destination {
   [[nodiscard]] CopyData& get_data() { return *data_; }
   // True if the data may have bytes that the segment records do not describe.
   [[nodiscard]] bool is_uncertain() const { return is_uncertain_; }
+  // True if another program may have changed the recorded bytes since an update was interrupted.
+  [[nodiscard]] bool needs_verification() const { return needs_verification_; }
 
   [[nodiscard]] Status check_size_limit(uint64_t size) const;
   // Another identity than before invalidates all tokens, so that the checksums are compared.
@@ -43,6 +48,8 @@ class Destination {
   Status rewind(uint64_t offset);
   // Makes `manifest` the stored one, once all its segments are saved.
   Status commit(Manifest manifest);
+  // Records the stamp of the data after a failed pass, which spares the next one a verification.
+  Status record_interruption();
   // Gives the saved copy of a file that is still changing its extended attributes.
   Status copy_extended_attributes();
   // Makes the saved copy a plain file or object with its attributes and its seal. Before those, it
@@ -77,6 +84,7 @@ class Destination {
   // The last ones that copy_extended_attributes() has set. The store may lack the space for some.
   std::map<std::string, std::string> copied_extended_attributes_;
   bool is_uncertain_ = false;
+  bool needs_verification_ = false;
   std::mutex record_mutex_;
   std::map<uint64_t, SegmentRecord> saved_records_;  // The highest, which a follower needs again.
   std::mutex mutex_;

@@ -120,7 +120,11 @@ Result<bool> run_copy_pass(SourceFile& source, Destination& destination, Context
   for (int rewind_count = 0;; ++rewind_count) {
     CopyPass pass(source, destination, context);
     auto result = pass.run();
-    if (result || result.error().code != ERESTART || rewind_count == kMaxRewindCount) return result;
+    if (result) return result;
+    if (result.error().code != ERESTART || rewind_count == kMaxRewindCount) {
+      std::ignore = destination.record_interruption();  // Without it, the next pass reads more.
+      return result;
+    }
     SEAMFS_RETURN_IF_ERROR(destination.rewind(pass.get_rewind_offset()));
   }
 }

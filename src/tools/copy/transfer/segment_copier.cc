@@ -41,6 +41,7 @@ Result<Contents> SegmentCopier::run() {
   if (range_.empty()) return Contents{};
   auto tasks = list_tasks();
   SEAMFS_RETURN_IF_ERROR(tasks);
+  if (destination_.needs_verification()) SEAMFS_RETURN_IF_ERROR(verify_retained_bytes(*tasks));
   uint64_t skipped_bytes = range_.size();
   for (const PieceTask& task : *tasks) skipped_bytes -= task.range.size();
   pending_.subtract(skipped_bytes);
@@ -58,6 +59,7 @@ Result<Contents> SegmentCopier::run() {
         tasks->size(), job_count, [&](size_t index) { return read_back((*tasks)[index].range); }));
   }
   if (record_.contents != old_record_.contents) SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+  SEAMFS_RETURN_IF_ERROR(update_copy_token());
   SEAMFS_RETURN_IF_ERROR(destination_.save_record(segment_.begin, record_));
   return std::move(record_.contents);
 }
@@ -105,6 +107,44 @@ Result<std::vector<SegmentCopier::PieceTask>> SegmentCopier::list_tasks() {
     tasks.push_back({range, stored_data.overlaps(range)});
   }
   return tasks;
+}
+
+Status SegmentCopier::verify_retained_bytes(const std::vector<PieceTask>& tasks) {
+  ChangeList changes{.removed_offset = 0};
+  if (traits_.tracks_changes) {
+    auto listed = data_.list_changes(segment_, old_record_.copy_token, kChunkBytes);
+    SEAMFS_RETURN_IF_ERROR(listed);
+    changes = std::move(*listed);
+  } else {
+    auto stored_data = data_.list_data(range_, kChunkBytes);
+    SEAMFS_RETURN_IF_ERROR(stored_data);
+    changes.ranges = std::move(*stored_data);
+  }
+  RangeSet& ranges = changes.ranges;
+  for (const ByteRange range :
+       old_record_.contents.written.list_ranges({changes.removed_offset, kMaxFileBytes})) {
+    ranges.insert(align_range(range, kChunkBytes));
+  }
+  for (const PieceTask& task : tasks) ranges.erase(task.range);
+  std::vector<ByteRange> pieces;
+  for (const ByteRange range : ranges.list_ranges(range_)) {
+    std::ranges::copy(list_units(ranges, kPieceBytes, range), std::back_inserter(pieces));
+  }
+  return run_in_parallel(pieces.size(), context_.options.job_count, [&](size_t index) -> Status {
+    const auto differences = find_stored_differences(pieces[index]);
+    SEAMFS_RETURN_IF_ERROR(differences);
+    if (differences->empty()) return {};
+    return make_changed_copy_error(destination_.get_location());
+  });
+}
+
+// Reading one piece again after an interruption costs less than a listing for every small file.
+Status SegmentCopier::update_copy_token() {
+  if (!traits_.tracks_changes || range_.size() <= kPieceBytes) return {};
+  auto changes = data_.list_changes(segment_, old_record_.copy_token, kSegmentBytes);
+  SEAMFS_RETURN_IF_ERROR(changes);
+  record_.copy_token = std::move(changes->token);
+  return {};
 }
 
 Status SegmentCopier::copy_piece(PieceTask& task) {
@@ -208,15 +248,19 @@ Status SegmentCopier::keep_blocks(const Piece& old_piece, const RangeSet& blocks
   return destination_.keep_bytes(old_piece, ranges);
 }
 
-Status SegmentCopier::read_back(ByteRange range) {
+Result<RangeSet> SegmentCopier::find_stored_differences(ByteRange range) {
   const BufferPool::Lease buffer = context_.buffers.acquire();
   Piece piece{range, buffer.get()};
   SEAMFS_RETURN_IF_ERROR(data_.read(piece, record_));
-  const RangeSet differences =
-      find_differences(piece, record_.contents.crop(range), traits_.has_exact_holes);
-  if (differences.empty()) return {};
+  return find_differences(piece, record_.contents.crop(range), traits_.has_exact_holes);
+}
+
+Status SegmentCopier::read_back(ByteRange range) {
+  const auto differences = find_stored_differences(range);
+  SEAMFS_RETURN_IF_ERROR(differences);
+  if (differences->empty()) return {};
   return make_error(EBADMSG, "{} does not return the bytes that were written at offset={}",
-                    destination_.get_location().quote(), differences.get_bounds().begin);
+                    destination_.get_location().quote(), differences->get_bounds().begin);
 }
 
 std::unexpected<Error> SegmentCopier::request_rewind(uint64_t offset) {

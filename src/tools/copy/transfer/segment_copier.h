@@ -24,6 +24,9 @@ class SegmentCopier {
   };
 
   Result<std::vector<PieceTask>> list_tasks();
+  // Fails if the copy differs from its record outside `tasks`, which compare their own bytes.
+  Status verify_retained_bytes(const std::vector<PieceTask>& tasks);
+  Status update_copy_token();
   Status copy_piece(PieceTask& task);
   // These return the ranges to write, after keeping the bytes that this will replace.
   Result<RangeSet> prepare_in_place(const PieceTask& task, const Piece& piece,
@@ -32,6 +35,8 @@ class SegmentCopier {
   // Returns the blocks in which `piece` does not have all recorded bytes.
   [[nodiscard]] RangeSet list_replaced_blocks(const Piece& piece, const Contents& contents) const;
   Status keep_blocks(const Piece& old_piece, const RangeSet& blocks);
+  // Returns where the stored bytes of `range` differ from `record_`.
+  Result<RangeSet> find_stored_differences(ByteRange range);
   Status read_back(ByteRange range);
   std::unexpected<Error> request_rewind(uint64_t offset);
 
