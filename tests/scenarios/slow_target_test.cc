@@ -195,6 +195,25 @@ TEST_P(GroupSizeTest, ShortPausesAndStallsNameNobodyAndMoveNoReplica) {
 // With groups of three and of four.
 INSTANTIATE_TEST_SUITE_P(ServerCounts, GroupSizeTest, Values(5, kServerCount));
 
+TEST_F(SlowTargetTest, PowerLossAfterAStallDoesNotCountAsASlowLink) {
+  start_cluster();
+  start_survey(kInlineBatchBytes, 0.3);
+  run_survey(4s);
+  cluster->get_server_node(kVictim).pause();
+  run_survey(800ms);
+  cluster->get_server_node(kVictim).resume();
+  ASSERT_TRUE(get_victim().is_slow());
+  run_survey(26s);
+  ASSERT_FALSE(get_victim().is_slow());
+  cluster->stop_server(kVictim, StopMode::kPowerLoss);
+  run_survey(3s);
+  ASSERT_THAT(demotions, ElementsAre(kVictim));
+  cluster->start_server(kVictim);
+  run_survey(10s);
+  EXPECT_FALSE(get_victim().has_slowness());
+  EXPECT_TRUE(cluster->wait_for_full_replication(5s));
+}
+
 TEST_F(SlowTargetTest, NoisyFleetNeedsNoResyncAndStaysAvailable) {
   constexpr size_t kFleetSize = 24;
   start_cluster(kFleetSize);

@@ -150,6 +150,11 @@ void DemotionPolicy::demote_target(TargetId id, const SlownessDetector::Verdict&
                                                  : verdict.is_sustained || slowness.is_severe() ||
                                                        (verdict.is_stalled &&
                                                         now < history.return_time + kRelapseWindow);
+  if (verdict.is_sustained || slowness.is_severe() || slowness.resource() == wire::Slowness::DISK) {
+    history.stalled_incarnation.reset();
+  } else if (needs_cause) {
+    history.stalled_incarnation = target.incarnation();
+  }
   if (target.is_slow() && !needs_cause) return;
   SEAMFS_COVER("manager.target_demoted");
   if (needs_cause && !target.has_slowness()) {
@@ -176,6 +181,10 @@ void DemotionPolicy::restore_due_targets(TimePoint now) {
     // Up to format 3, a record may have `slowness` alone.
     if (!target.is_up() || (!target.is_slow() && !target.has_slowness())) continue;
     History& history = histories_[id];
+    // A restart shows that the stall was the start of an outage.
+    if (history.stalled_incarnation.value_or(target.incarnation()) != target.incarnation()) {
+      history = {};
+    }
     Duration duration = kMinDemotionDuration;
     for (int count = 0; count < history.repetition_count && target.has_slowness(); ++count) {
       duration *= kRepetitionFactor;
@@ -184,6 +193,7 @@ void DemotionPolicy::restore_due_targets(TimePoint now) {
     SEAMFS_COVER("manager.target_restored");
     spdlog::info("disk {} of server {} is no longer slow", get_disk_index(id), target.server());
     if (history.last_slow_time != TimePoint()) history.return_time = now;
+    history.stalled_incarnation.reset();
     wire::Target restored = target;
     restored.set_is_slow(false);
     restored.clear_slowness();

@@ -41,6 +41,8 @@ class DemotionPolicy {
     TimePoint lag_start_time = TimePoint::min();
     TimePoint lag_end_time = TimePoint::min();
     int repetition_count = 0;
+    // Set while a stall of this process is the only evidence for the cause of its demotion.
+    std::optional<uint64_t> stalled_incarnation;
   };
 
   // Returns true if the measured delays may result from a repair of stripes.
