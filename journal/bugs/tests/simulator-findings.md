@@ -78,3 +78,8 @@ subscriber cannot say which revision it already has. That is unchanged.
 
 `--mode beyond --seed 71053` failed on ad192c50 with a correct `EIO`. A stripe was acknowledged with five of its six fragments, and three servers then returned with old disks.
 The checker excused only more swapped servers than parity fragments. With three parity fragments, it now also excuses three servers for the bytes of each referenced stripe that lacks one fragment at that swap. The first version excused all files.
+
+`--mode beyond --racks --seed 2004938` reported differing replicas on cb35149c. The checker reads the members one after another, and the collector rewrote a stripe
+between two of them, after the time in which a failed comparison is repeated. It now repeats a comparison during which a member's version has changed, up to ten times.
+
+`--mode beyond --seed 700080`, and seed 710249 with `--faults metadata_loss`, failed once on earlier commits and were never traced. Both pass on 026c92ce.

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxListCount = 100'000;
+constexpr int kMaxComparisonCount = 10;
 constexpr Duration kRepairTimeout = 15s;
 
 // Describes the contiguous runs of bytes, independently of how they are cut into extents.
@@ -94,13 +95,40 @@ Status compare_members(SimulatedCluster& cluster, const wire::Group& group,
   return {};
 }
 
+std::vector<Version> list_member_versions(SimulatedCluster& cluster, const wire::Group& group) {
+  std::vector<Version> versions;
+  for (const wire::Member& member : group.in_sync()) {
+    if (!cluster.is_target_ready(member.target())) continue;
+    cluster.get_target(member.target()).node.get_runtime().run_exclusive([&] {
+      versions.push_back(cluster.get_store(member.target()).get_group_version(group.id()));
+    });
+  }
+  return versions;
+}
+
+// The members are read one after another, so the collector's rewrite of a stripe may lie between
+// two of them. Such a comparison is repeated.
+Status compare_unchanged_members(SimulatedCluster& cluster, const wire::Group& group,
+                                 StripeAddresses& stripes) {
+  for (int count = 1;; ++count) {
+    const std::vector<Version> versions = list_member_versions(cluster, group);
+    StripeAddresses group_stripes;
+    Status status = compare_members(cluster, group, group_stripes);
+    if (status || count == kMaxComparisonCount ||
+        versions == list_member_versions(cluster, group)) {
+      stripes.merge(group_stripes);
+      return status;
+    }
+  }
+}
+
 Status compare_all_groups(SimulatedCluster& cluster, const StripeAddresses& lost_stripes) {
   Status status;
   StripeAddresses stripes;
   // Every group is read even after a failure, because a read starts the repair of its chunk.
   for (GroupId id = 0; id < cluster.get_map().groups.size(); ++id) {
     const wire::Group group = cluster.get_map().groups.at(id);
-    if (Status result = compare_members(cluster, group, stripes); status)
+    if (Status result = compare_unchanged_members(cluster, group, stripes); status)
       status = std::move(result);
   }
   if (Status result = check_stripes(cluster, stripes, lost_stripes); status)
