@@ -162,6 +162,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: copy
 
+- [A resumed copy succeeded although its bytes were overwritten](bugs/copy/overwritten-during-an-interruption.md)
 - [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
 - [`verify` and `copy` succeeded without a checked second copy](bugs/copy/success-without-a-second-copy.md)
 - [Entries of a tree were lost without an error](bugs/copy/tree-entries-were-lost.md)
@@ -371,6 +372,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A late server stopped the upgrade from format 1](bugs/servers/new-groups-during-an-upgrade-from-format-1.md)
 - [Overload must not look like failure](bugs/servers/overload-cascade.md)
 - [After a restart of all servers, peers reported each other](bugs/servers/peers-report-a-busy-listener.md)
+- [A power loss counted as a slow link](bugs/servers/power-loss-counted-as-a-slow-link.md)
 - [`remove-server` called a dead server up](bugs/servers/remove-server-refuses-a-dead-server.md)
 - [A second process replaced a running server at a manager failover](bugs/servers/second-process-wins-a-failover.md)
 - [Status named a slow link only about half of the time](bugs/servers/slow-link-is-not-named.md)

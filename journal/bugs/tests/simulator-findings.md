@@ -81,5 +81,7 @@ The checker excused only more swapped servers than parity fragments. With three 
 
 `--mode beyond --racks --seed 2004938` reported differing replicas on cb35149c. The checker reads the members one after another, and the collector rewrote a stripe
 between two of them, after the time in which a failed comparison is repeated. It now repeats a comparison during which a member's version has changed, up to ten times.
+That seed then fails with "an unreferenced stripe is still stored", and passes with ten times the checker's timeout, which was left unchanged. A rewrite had abandoned the stripe,
+so only the sweep finds it. Every check waits about 0.2 s for the one primary of a chunk with 10,000 extents, and the set checked 2 stripes a second.
 
 `--mode beyond --seed 700080`, and seed 710249 with `--faults metadata_loss`, failed once on earlier commits and were never traced. Both pass on 026c92ce.
