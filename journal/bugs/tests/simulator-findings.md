@@ -85,3 +85,8 @@ That seed then fails with "an unreferenced stripe is still stored", and passes w
 so only the sweep finds it. Every check waits about 0.2 s for the one primary of a chunk with 10,000 extents, and the set checked 2 stripes a second.
 
 `--mode beyond --seed 700080`, and seed 710249 with `--faults metadata_loss`, failed once on earlier commits and were never traced. Both pass on 026c92ce.
+The 1,500 seeds around each of the two untraced ones pass too.
+
+`--mode beyond --seed 2013672` fails on cb35149c with "the recovery needs --accept-loss", and is open. etcd turned old and both running servers of three crashed, 20 ms after they had seen two new revisions.
+Only server 1 had stored them, and the recovery ran without it. The revisions that it skipped therefore include the last one of server 1, whose return stopped the service.
+No wrong answer was seen. A fix has to distinguish such revisions from a history in which groups have served.
