@@ -187,6 +187,41 @@ TEST_F(ScriptedServerTest, CacheIsUnusedWithoutARenewalThatWasRequestedRecently)
   EXPECT_EQ(read_result->value().length, 100);
 }
 
+TEST_F(ScriptedServerTest, ReferenceUnderAnUnrequestedLookupLeaseFailsTheRead) {
+  std::vector<Result<ReadResult>> results;
+  const auto add_result = [&](Result<ReadResult> result) { results.push_back(std::move(result)); };
+  run_on_client([&] {
+    client->read_when_saved(handle, {0, 100}, 1s, add_result);
+    client->read(handle, {0, 100}, add_result);
+  });
+  for (const wire::DataRequest& request : list_requests(Body::kLookup)) {
+    wire::DataResponse response;
+    response.set_request_id(request.request_id());
+    response.mutable_read()->set_lookup_lease_ms(500);
+    BufferList payload;
+    const Extent extent{.reference = {.stripe = 1, .stored_bytes = 100, .length = 100}};
+    encode_extents({extent}, response.mutable_read()->mutable_extents(), payload);
+    send_response(response);
+  }
+  ASSERT_EQ(results.size(), 2);
+  for (const auto& result : results) EXPECT_EQ(result ? 0 : result.error().code, EPROTO);
+}
+
+TEST_F(ScriptedServerTest, DeferralOfAWaitingReadFailsItOnce) {
+  std::vector<int> error_codes;
+  run_on_client([&] {
+    client->read_when_saved(handle, {0, 100}, 1s, [&](const Result<ReadResult>& result) {
+      error_codes.push_back(result ? 0 : result.error().code);
+    });
+  });
+  wire::DataResponse response;
+  response.set_request_id(list_requests(Body::kLookup).at(0).request_id());
+  response.set_is_deferred(true);
+  send_response(response);
+  send_response(response);
+  EXPECT_EQ(error_codes, std::vector{EPROTO});
+}
+
 TEST_F(ScriptedServerTest, SessionEndFailsRunningAndLaterOperations) {
   start_write(write_result);
   std::optional<Status> sync_result;

@@ -202,7 +202,12 @@ void RequestRouter::handle_response(const wire::DataResponse& response, Result<R
   const auto entry = pending_.find(response.request_id());
   if (entry == pending_.end()) return;
   const bool is_orphaned = entry->second.scope.expired();
-  if (response.is_deferred()) {
+  // Only a PREFETCH read expects several responses, or the unresolved references of a lookup lease.
+  if (entry->second.request.read().mode() != wire::ReadRequest::PREFETCH &&
+      (response.is_deferred() || response.read().lookup_lease_ms() != 0)) {
+    result = make_error(EPROTO, "request_id={} is no prefetch, but got the response to one",
+                        response.request_id());
+  } else if (response.is_deferred()) {
     if (!is_orphaned) entry->second.callback(std::move(result));
     return;
   }
