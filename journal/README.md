@@ -199,6 +199,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Fatal signals that did not end a blocked call](bugs/libraries/signals-that-dump-core.md)
 - [Bytes in a stdio buffer are not saved at exit](bugs/libraries/stdio-buffer-at-exit.md)
 - [`pthread_cancel` in a call aborted the process](bugs/libraries/thread-cancellation.md)
+- [An unrequested lookup lease aborts the client](bugs/libraries/unrequested-lookup-lease.md)
 - [A Python worker that a thread has forked loses late writes](bugs/libraries/worker-forked-by-a-thread.md)
 
 ## Bugs: metadata
@@ -250,6 +251,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A killed `unlink` or `rename` removed a file that was saved later](bugs/mount/killed-removal-erases-later-write.md)
 - [A killed process's write landed after its lock had ended](bugs/mount/killed-write-after-unlock.md)
 - [A late release dropped the lock of a newer handle](bugs/mount/late-release-drops-lock.md)
+- [A late reply to GETATTR validates old pages](bugs/mount/late-reply-validates-old-pages.md)
 - [`link` of an existing file failed with `ENOENT`](bugs/mount/link-after-remote-links.md)
 - [A lock makes `fstat` of a truncated file fail without managers](bugs/mount/lock-makes-fstat-fail-without-managers.md)
 - [Lock waiters take all workers of a mount](bugs/mount/lock-waiters-take-all-workers.md)

@@ -14,7 +14,7 @@ If all are granted whole, the descriptor uses the page cache. Otherwise the moun
 - The file lease only answers the page leases that [mappings already use](kernel-caches.md), so fills and invalidations keep their rules.
 - The kernel sends GETATTR before a cached `read` unless its attributes are valid. They are for 250 ms, and only if the renewals and the inode lease last
   twice as long. The loss of either lease sends a notification before its release, after which the kernel also ignores a pending reply.
-  If the mount is stopped between that check and its reply, reads can use old pages from its resumption until it handles its timers and messages.
+  A timer's signal [clears the timeout](../bugs/mount/late-reply-validates-old-pages.md) of a reply that the mount sends too late.
   Without an inode lease, as while no manager is in contact, each `read` costs a size query.
 - The first revoke ends the whole lease. The descriptor then leases single pages, and asks for the file lease again once the file has not changed for 100 ms.
 - Without the lease, a cached `read` ends at the kernel's size, which omits the unsaved writes of four or more writers (L16). So a read beyond the size

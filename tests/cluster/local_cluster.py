@@ -193,8 +193,9 @@ def kill_while_replicated(cluster, select_servers):
 
 
 @contextlib.contextmanager
-def start_mount_process(cluster, path, command_prefix=()):
+def start_mount_process(cluster, path, command_prefix=(), options=()):
     command = [*command_prefix, SEAMFS, "mount", cluster.client_file, path, "--foreground"]
+    command += options
     # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped.
     with subprocess.Popen(command, start_new_session=True) as process:
         try:

@@ -6,11 +6,23 @@ import mmap
 import os
 import random
 import stat
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
 import seamfs
-from local_cluster import RECORD_SIZE, expect_errno, wait_until
+from local_cluster import (
+    RECORD_SIZE,
+    expect_errno,
+    pause_processes,
+    run_seamfs,
+    start_mount_process,
+    wait_until,
+)
+from test_mount_page_races import HoldPoints
 
 CONTENT = random.randbytes(3 * RECORD_SIZE)
 
@@ -117,10 +129,15 @@ def test_file_with_a_writer_bypasses_the_cache(cluster, paths, unique_name):
         assert client.get_statistics()["revokes"] == 0
 
 
-def test_read_sees_unsaved_growth_by_many_writers(cluster, paths, unique_name):
+@pytest.mark.parametrize("was_sealed", [False, True], ids=["file_lease", "lifted_seal"])
+def test_read_sees_unsaved_growth_by_many_writers(cluster, paths, unique_name, was_sealed):
     """A size query has at most three writers flush."""
     writer_count, row_count, length = 5, 10, 100
-    with open_cached_file(paths[0]) as reader, contextlib.ExitStack() as stack:
+    if was_sealed:
+        run_seamfs("seal", cluster.client_file, unique_name)
+    with open_cached_file(paths[1 if was_sealed else 0]) as reader, contextlib.ExitStack() as stack:
+        if was_sealed:
+            run_seamfs("unseal", cluster.admin_file, unique_name)
         writers = []
         for index in range(writer_count):
             client = stack.enter_context(seamfs.Client(cluster.client_file))
@@ -132,3 +149,47 @@ def test_read_sees_unsaved_growth_by_many_writers(cluster, paths, unique_name):
             data, offset = random.randbytes(length), len(CONTENT) + index * length
             writers[index % writer_count].pwrite(data, offset)
             assert os.pread(reader.fileno(), length, offset) == data
+
+
+def get_suspension_prefix():
+    """Returns a command prefix that sets CLOCK_BOOTTIME ahead, as a suspension does, if it can."""
+    prefix = ["unshare", "--time", "--boottime", "1000"]
+    expected_uptime = time.clock_gettime(time.CLOCK_BOOTTIME) + 999
+    result = subprocess.run([*prefix, "cat", "/proc/uptime"], capture_output=True, check=False)
+    is_supported = result.returncode == 0 and float(result.stdout.split()[0]) >= expected_uptime
+    return prefix if is_supported else []
+
+
+def test_mount_that_stops_before_a_reply_serves_no_stale_page(
+    private_cluster, tmp_path_factory, monkeypatch
+):
+    """The reply was prepared under the file lease, and precedes the notification of its end."""
+    private_cluster.start("--servers", 3, "--memory-mib", 256)
+    remote = private_cluster.mount() / "file"
+    remote.write_bytes(b"old")
+    hold_directory, mount = (tmp_path_factory.mktemp(name) for name in ("hold", "mount"))
+    monkeypatch.setenv("SEAMFS_HOLD_DIRECTORY", str(hold_directory))
+    hold_points = HoldPoints(hold_directory)
+    with contextlib.ExitStack() as stack:
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        prefix, options = get_suspension_prefix(), ("-o", "page_cache")
+        process = stack.enter_context(start_mount_process(private_cluster, mount, prefix, options))
+        reader = stack.enter_context(open_cached_file(mount / "file"))
+        is_written = threading.Event()
+        stack.callback(is_written.set)
+        stack.callback(hold_points.release_all)
+
+        def read_after_held_reply():
+            while not is_written.is_set():
+                read_file(reader)
+            return read_file(reader)
+
+        content = hold_points.start_call("cached_attribute_reply", pool, read_after_held_reply)
+        with pause_processes([process.pid]):
+            write_at(remote, 0, b"new")
+            is_written.set()
+            (hold_directory / "attribute_notification").touch()
+            hold_points.release("cached_attribute_reply")
+        wait([content], timeout=1)  # Only a stale read ends while the notification is held.
+        hold_points.release_all()
+        assert content.result() == b"new"

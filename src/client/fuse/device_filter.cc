@@ -8,6 +8,7 @@
 
 #include <cstring>
 
+#include "client/fuse/kernel/attribute_reply.h"
 #include "client/fuse/operations/operations.h"
 
 namespace seamfs {
@@ -150,7 +151,7 @@ ssize_t DeviceFilter::try_read_request(int device, void* buffer, size_t size) {
 
 ssize_t DeviceFilter::write_reply(int device, iovec* parts, int part_count) {
   const auto offered_flags = std::exchange(current_request.offered_flags, std::nullopt);
-  if (!offered_flags || part_count == 1) return writev(device, parts, part_count);
+  if (!offered_flags || part_count == 1) return write_device_message(device, parts, part_count);
   const uint64_t flags = *offered_flags & requested_flags_;
   auto& init = *static_cast<fuse_init_out*>(parts[1].iov_base);
   init.flags |= static_cast<uint32_t>(flags);

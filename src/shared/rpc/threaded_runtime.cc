@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <sys/timerfd.h>
 
+#include "shared/rpc/boot_time.h"
+
 namespace seamfs::rpc {
 namespace {
 
@@ -31,11 +33,7 @@ ThreadedRuntime::ThreadedRuntime(EventLoop& timer_loop, EventLoop* task_loop)
   wait_for_deadline();
 }
 
-TimePoint ThreadedRuntime::get_time() const {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return TimePoint(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
-}
+TimePoint ThreadedRuntime::get_time() const { return get_boot_time(); }
 
 int64_t ThreadedRuntime::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();

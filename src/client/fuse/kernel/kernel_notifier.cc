@@ -7,6 +7,8 @@
 #include <mutex>
 #include <tuple>
 
+#include "client/fuse/hold_point.h"
+
 namespace seamfs {
 
 void KernelNotifier::set_session(fuse_session* session) {
@@ -15,6 +17,7 @@ void KernelNotifier::set_session(fuse_session* session) {
 }
 
 void KernelNotifier::invalidate_attributes(InodeId inode) {
+  wait_at_hold_point("attribute_notification");
   const std::shared_lock lock(mutex_);
   if (session_ != nullptr) fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0);
 }

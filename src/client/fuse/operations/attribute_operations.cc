@@ -7,12 +7,11 @@
 #include "client/api/posix_types.h"
 #include "client/fuse/caller.h"
 #include "client/fuse/hold_point.h"
+#include "client/fuse/kernel/attribute_reply.h"
 #include "client/fuse/operations/operations.h"
 
 namespace seamfs {
 namespace {
-
-constexpr Duration kAttributeTimeout = std::chrono::milliseconds(250);
 
 // The kernel caches attributes only under a file lease, and never beyond `lease_end`, because a
 // stopped mount sends no notification. Otherwise a size changes without a revoke (P4).
@@ -20,11 +19,7 @@ int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes
                     TimePoint lease_end) {
   inode.modification_time_ns = attributes.inode.modification_time_ns();
   inode.set_last_attributes(attributes.inode);
-  const struct stat result = make_stat(attributes);
-  // The kernel counts the timeout from when it applies the reply.
-  const bool is_cached = std::chrono::steady_clock::now() + 2 * kAttributeTimeout < lease_end;
-  const std::chrono::duration<double> timeout = is_cached ? kAttributeTimeout : Duration::zero();
-  return fuse_reply_attr(request, &result, timeout.count());
+  return reply_with_attributes(request, make_stat(attributes), lease_end);
 }
 
 // Returns the attributes of a removed inode, other than a regular file, that a process still uses.
