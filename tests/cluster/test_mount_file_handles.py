@@ -73,3 +73,17 @@ def test_handle_is_stale_after_deletion(mounts, directories, is_directory):
     with pytest.raises(OSError) as failure, open_file_handle(mounts[1], handle):
         pass
     assert failure.value.errno == errno.ESTALE
+
+
+def test_directory_opens_in_a_mount_of_a_subdirectory(private_cluster):
+    private_cluster.start("--servers", 3)
+    whole_mount = private_cluster.mount()
+    (whole_mount / "team" / "line" / "inner").mkdir(parents=True)
+    (whole_mount / "other").mkdir()
+    mount = private_cluster.mount("-o", "subdirectory=/team")
+    with open_file_handle(mount, get_file_handle(whole_mount / "team/line/inner")) as descriptor:
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(mount / "line" / "inner")
+    outside_handle = get_file_handle(whole_mount / "other")
+    with pytest.raises(OSError) as failure, open_file_handle(mount, outside_handle):
+        pass
+    assert failure.value.errno == errno.ESTALE
