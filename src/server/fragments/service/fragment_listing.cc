@@ -86,6 +86,12 @@ class FragmentListing : public std::enable_shared_from_this<FragmentListing> {
   };
 
   [[nodiscard]] Rows query_rows() const {
+    // A completion lists one stripe. Its row is cached, whereas every scan reads the index (D1).
+    const auto [inode, stripe] = next_key_;
+    if (end_key_ == StripeKey{inode, stripe + 1}) {
+      if (context_.map.is_deleted(inode)) return {};
+      return {{{next_key_, context_.store.get_chunk_version({group_, inode, stripe})}}};
+    }
     size_t max_count = std::min(remaining_count_, kMaxStepRowCount);
     if (next_key_.first == end_key_.first) {
       max_count = std::clamp<uint64_t>(end_key_.second - next_key_.second, 1, max_count);
