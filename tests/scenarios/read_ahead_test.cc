@@ -119,6 +119,33 @@ INSTANTIATE_TEST_SUITE_P(
       return fmt::format("{}On{}Servers", std::get<0>(test.param).name, std::get<1>(test.param));
     });
 
+TEST(DegradedReadTest, OneLateFragmentLeavesTheOtherGetsMerged) {
+  constexpr uint64_t kStripeCount = 8;
+  LookupScenario scenario;
+  for (uint64_t offset = 0; offset <= kStripeCount * kMiB; offset += kMiB) {
+    ASSERT_OK(save_range(scenario.writer, {offset, offset + kMiB}));
+  }
+  ASSERT_OK(scenario.writer.close());
+  std::string holder;
+  const HoldId hold = scenario.fabric.hold_messages([&](const MessageView& message) {
+    if (!message.header.has_fragment_responses() ||
+        message.destination != get_client_name(LookupScenario::kReader)) {
+      return false;
+    }
+    if (holder.empty()) holder = message.source;
+    return message.source == holder;
+  });
+  ASSERT_OK(verify_range(scenario.reader, {kStripeCount * kMiB, kStripeCount * kMiB + kKiB}));
+  ASSERT_GT(scenario.fabric.get_held_count(hold), 0);
+  scenario.fabric.release_messages(hold);
+  scenario.cluster.run_for(10ms);
+
+  scenario.get_count = 0;
+  ASSERT_OK(verify_range(scenario.reader, {0, kStripeCount * kMiB}));
+  // A stripe has 16 extents in two data fragments.
+  EXPECT_LE(scenario.get_count, 4 * kStripeCount);
+}
+
 // One thread for each of ten equally spaced writers. Their reads also form many accidental strides.
 class ThreadedReaderTest : public testing::Test, protected LookupScenario {
  protected:

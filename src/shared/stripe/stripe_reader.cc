@@ -17,6 +17,11 @@ constexpr int kMeanSampleCount = 64;
 // bypass a holder that is merely late.
 constexpr uint64_t kBypassCost = 16;
 constexpr uint64_t kMaxBypassCount = 64 * kBypassCost;
+// The get cache prevents merging, which costs more than it saves unless one read in
+// kDegradedReadScore is degraded. Under load a few always are, because their holder lacks the
+// fragment (S7, S11).
+constexpr uint64_t kDegradedReadScore = 32;
+constexpr uint64_t kMinCachingScore = 64 * kDegradedReadScore;
 // Smaller parts of the fetched bytes are copied, so that they do not keep the rest allocated.
 constexpr uint64_t kMaxRetainedByteRatio = 4;
 
@@ -151,6 +156,7 @@ void StripeReader::handle_holder_reply(uint64_t id, const Result<FragmentReply>&
   if (!bytes) return read_from_set(entry);
   mean_latency_ += (runtime_.get_time() - read.start_time - mean_latency_) / kMeanSampleCount;
   if (bypass_count_ > 0) --bypass_count_;
+  if (degraded_score_ > 0) --degraded_score_;
   finish_read(id, *std::move(bytes));
 }
 
@@ -165,7 +171,8 @@ void StripeReader::read_from_set(ReadMap::iterator entry) {
                        make_error(EHOSTUNREACH, "stripe set {} is not in the map", reference.set));
   }
   ++degraded_read_count_;
-  cache_.enable_caching();
+  degraded_score_ = std::min(degraded_score_ + kDegradedReadScore, 2 * kMinCachingScore);
+  if (degraded_score_ >= kMinCachingScore) cache_.enable_caching();
   DegradedRead request{.address = {reference.set, read.resolution->inode, reference.stripe},
                        .fragment_index = reference.fragment_index,
                        .range = reference.get_stored_range(),

@@ -76,7 +76,8 @@ class StripeReader {
   std::map<TargetId, Holder> holders_;
   uint64_t last_read_id_ = 0;
   Duration mean_latency_{};
-  uint64_t bypass_count_ = 0;  // In reads.
+  uint64_t bypass_count_ = 0;    // In reads.
+  uint64_t degraded_score_ = 0;  // Rises with each degraded read, and falls with each other one.
   uint64_t degraded_read_count_ = 0;
   Timer late_timer_;
   std::vector<uint64_t> unsent_ids_;
