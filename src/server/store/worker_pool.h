@@ -1,7 +1,7 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -19,17 +19,20 @@ class WorkerPool {
   // Waits for the running tasks and drops the others.
   ~WorkerPool();
 
+  // A task must not block after it has submitted to its own pool: its thread takes the first such
+  // task, which saves a wake-up.
   void submit(Task task);
 
  private:
+  class Semaphore;
+
   void run_worker();
 
   std::string thread_name_;
   size_t max_thread_count_;
   std::mutex mutex_;
-  std::condition_variable task_added_;
   std::deque<Task> tasks_;
-  size_t idle_count_ = 0;
+  std::vector<std::shared_ptr<Semaphore>> idle_semaphores_;  // The last slept most recently.
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };
