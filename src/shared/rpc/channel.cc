@@ -64,12 +64,20 @@ void Channel::grant_credit(uint64_t delivered_bytes) {
   window_bytes_ = was_paused_.exchange(false)
                       ? kMinChannelWindowBytes
                       : std::min(window_bytes_ + delivered_bytes, kMaxWindowBytes);
-  if (granted_bytes_ > delivered_bytes_ + window_bytes_ / 2) return;
-  const uint64_t limit = delivered_bytes_ + window_bytes_;
-  const auto credit_bytes = static_cast<uint32_t>(limit - granted_bytes_.exchange(limit));
-  if (const auto connection = connection_.lock()) {
-    connection->send_command({ChannelCommand::Kind::kCredit, number_, credit_bytes});
+  if (granted_bytes_ > delivered_bytes_ + window_bytes_ / 2 &&
+      sent_granted_bytes_ > delivered_bytes_) {
+    return;
   }
+  const auto connection = connection_.lock();
+  if (!connection) return;
+  if (const uint64_t limit = delivered_bytes_ + window_bytes_; limit > granted_bytes_) {
+    const auto credit_bytes = static_cast<uint32_t>(limit - granted_bytes_.exchange(limit));
+    connection->queue_command({ChannelCommand::Kind::kCredit, number_, credit_bytes});
+  }
+  // A sender that may start another frame gets the credit with the next reply, in one packet.
+  if (sent_granted_bytes_ > delivered_bytes_) return;
+  sent_granted_bytes_ = granted_bytes_;
+  connection->request_write();
 }
 
 }  // namespace seamfs::rpc

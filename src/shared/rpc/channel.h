@@ -80,6 +80,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::vector<FrameInbox::ReceivedFrame> held_frames_;
   std::optional<Error> held_failure_;
   uint64_t delivered_bytes_ = 0;
+  uint64_t sent_granted_bytes_ = kMinChannelWindowBytes;  // Reaches the peer without a reply.
   uint64_t window_bytes_ = kMinChannelWindowBytes;
 };
 

@@ -62,8 +62,7 @@ void Connection::write_directly() {
   wake_loop();
 }
 
-void Connection::send_command(ChannelCommand command) {
-  outbox_.add_command(command);
+void Connection::request_write() {
   if (!is_send_pending_.exchange(true)) wake_loop();
 }
 
@@ -74,23 +73,21 @@ Duration Connection::get_unanswered_duration() const {
 
 bool Connection::is_acknowledged() {
   const std::lock_guard lock(write_mutex_);
-  return socket_.is_open() && is_socket_acknowledged(socket_.native_handle());
+  return socket_.is_open() && is_socket_acknowledged(socket_.get());
 }
 
 void Connection::start(Result<AuthenticatedSocket> socket) {
   if (is_closed_) return;
   if (!socket) return fail(socket.error());
-  std::error_code error;
   {
     const std::lock_guard lock(write_mutex_);
-    std::ignore = socket_.assign(socket->socket.get(), error);
+    socket_ = std::move(socket->socket);
     if (const auto& secrets = socket->parameters.secrets) {
       writer_.enable_encryption(secrets->send);
       reader_.enable_encryption(secrets->receive);
     }
   }
-  if (error) return fail({error.value(), error.message()});
-  peer_address_ = rpc::get_peer_address(socket->socket.release());
+  peer_address_ = rpc::get_peer_address(socket_.get());
   parameters_ = std::move(socket->parameters);
   parameters_.secrets.reset();
   if (is_shared_ && !accept_channel_) unanswered_since_ = Clock::now();
@@ -100,9 +97,9 @@ void Connection::start(Result<AuthenticatedSocket> socket) {
 
 void Connection::close_socket() {
   is_closed_ = true;
+  if (std::exchange(watched_events_, 0) != 0) loop_.unwatch_descriptor(socket_.get());
   const std::lock_guard lock(write_mutex_);
-  std::error_code ignored;
-  std::ignore = socket_.close(ignored);
+  socket_ = FileDescriptor();
 }
 
 void Connection::fail(const Error& reason) {
@@ -120,7 +117,7 @@ void Connection::process_requests() {
   const bool is_close_requested = is_close_requested_;
   write_frames();
   if (is_close_requested) return fail({ETIMEDOUT, "the socket was replaced after a timeout"});
-  wait_until_readable();
+  update_watched_events();
 }
 
 bool Connection::write_outbox() {
@@ -134,7 +131,7 @@ bool Connection::write_outbox() {
     write_status_ = outbox_.fill_writer(writer_);
     if (!write_status_) return false;
     if (writer_.empty() || count == kMaxTransfersPerTurn) return writer_.empty();
-    const Result<bool> has_space = writer_.write_to_socket(socket_.native_handle());
+    const Result<bool> has_space = writer_.write_to_socket(socket_.get());
     outbox_.record_written_bytes(writer_.take_consumed_size());
     if (!has_space) write_status_ = std::unexpected(has_space.error());
     if (!has_space || !*has_space) return false;
@@ -149,13 +146,6 @@ void Connection::write_frames() {
     return fail(status.error());
   }
   is_waiting_to_write_ = true;
-  socket_.async_wait(DescriptorWatcher::wait_write, [self = shared_from_this()](std::error_code) {
-    {
-      const std::lock_guard lock(self->write_mutex_);
-      self->is_waiting_to_write_ = false;
-    }
-    if (!self->is_closed_) self->write_frames();
-  });
 }
 
 // A paused channel of a shared socket gets no credit instead.
@@ -165,22 +155,41 @@ bool Connection::is_reading_paused() {
   return channel && channel->is_paused();
 }
 
-void Connection::wait_until_readable() {
-  if (is_waiting_to_read_ || !socket_.is_open() || is_reading_paused()) return;
-  is_waiting_to_read_ = true;
-  // async_wait() rearms epoll, so it also reports bytes that arrived before the call.
-  socket_.async_wait(DescriptorWatcher::wait_read, [self = shared_from_this()](std::error_code) {
-    self->is_waiting_to_read_ = false;
-    self->read_frames();
-    self->wait_until_readable();
-  });
+void Connection::update_watched_events() {
+  if (!socket_.is_open()) return;
+  const uint32_t events =
+      (is_reading_paused() ? 0U : EPOLLIN) | (is_waiting_to_write_ ? EPOLLOUT : 0U);
+  if (events == watched_events_) return;
+  if (events == 0) {
+    // With an empty mask, epoll would still report a reset in every round.
+    loop_.unwatch_descriptor(socket_.get());
+  } else if (const Status status = loop_.watch_descriptor(
+                 socket_.get(), events,
+                 std::bind_front(&Connection::handle_events, shared_from_this()));
+             !status) {
+    return fail(status.error());
+  }
+  watched_events_ = events;
+}
+
+// Reading comes first, because a failed write would drop the last frames of the peer.
+void Connection::handle_events(uint32_t events) {
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) read_frames();
+  if ((events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0 && is_waiting_to_write_ && !is_closed_) {
+    {
+      const std::lock_guard lock(write_mutex_);
+      is_waiting_to_write_ = false;
+    }
+    write_frames();
+  }
+  update_watched_events();
 }
 
 void Connection::read_frames() {
   for (int count = 0; count < kMaxTransfersPerTurn && !is_closed_ && !is_reading_paused();
        ++count) {
     std::vector<Frame> frames;
-    const Result<bool> has_more = reader_.read_from_socket(socket_.native_handle(), frames);
+    const Result<bool> has_more = reader_.read_from_socket(socket_.get(), frames);
     if (reader_.take_received_size() > 0) record_received_bytes(!frames.empty());
     if (const Status status = route_frames(std::move(frames)); !status) return fail(status.error());
     if (!has_more) return fail(has_more.error());
@@ -235,7 +244,7 @@ Status Connection::handle_command(ChannelCommand command) {
   if (!channel) return {};
   if (command.kind == Kind::kCredit) {
     outbox_.add_credit(channel, command.value);
-    if (channel->get_queued_bytes() > 0 && !is_send_pending_.exchange(true)) wake_loop();
+    if (channel->get_queued_bytes() > 0) request_write();
     return {};
   }
   {
@@ -263,7 +272,8 @@ Status Connection::accept_channel(uint32_t number, uint32_t endpoint_index) {
   }
   lock.unlock();
   // An empty credit shows the peer that the socket works, even if the endpoint is blocked.
-  send_command({channel ? Kind::kCredit : Kind::kClose, number});
+  queue_command({channel ? Kind::kCredit : Kind::kClose, number});
+  request_write();
   return {};
 }
 

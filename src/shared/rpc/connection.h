@@ -21,10 +21,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Only the accepting side of a shared socket has `accept_channel`.
   Connection(EventLoop& loop, bool is_shared, ChannelAcceptor accept_channel = {})
-      : loop_(loop),
-        is_shared_(is_shared),
-        accept_channel_(std::move(accept_channel)),
-        socket_(loop.get_context()) {}
+      : loop_(loop), is_shared_(is_shared), accept_channel_(std::move(accept_channel)) {}
 
   // These are thread-safe. A request makes no system call. If it returns true, and after the other
   // requests, the caller must call wake_loop(). After a send, write_directly() also suffices.
@@ -37,7 +34,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wake_loop();
   // Writes on the calling thread what the socket takes at once, and leaves the rest to the loop.
   void write_directly();
-  void send_command(ChannelCommand command);
+  // The command leaves with the next write, which request_write() causes.
+  void queue_command(ChannelCommand command) { outbox_.add_command(command); }
+  void request_write();
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
@@ -65,7 +64,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool write_outbox();
   void write_frames();
   [[nodiscard]] bool is_reading_paused();
-  void wait_until_readable();
+  void update_watched_events();
+  void handle_events(uint32_t events);
   void read_frames();
   void record_received_bytes(bool has_complete_frame);
   Status route_frames(std::vector<Frame> frames);
@@ -95,7 +95,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status write_status_;
 
   // Only the loop's thread changes these, and it holds `write_mutex_` then.
-  DescriptorWatcher socket_;
+  FileDescriptor socket_;
   bool is_waiting_to_write_ = false;
 
   // Only for the loop's thread.
@@ -104,7 +104,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t read_count_ = 0;
   std::optional<Clock::time_point> frame_start_time_;
   Error close_reason_{ECONNRESET, "the socket was closed"};
-  bool is_waiting_to_read_ = false;
+  uint32_t watched_events_ = 0;
 };
 
 }  // namespace seamfs::rpc

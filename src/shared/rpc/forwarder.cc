@@ -15,7 +15,7 @@ constexpr size_t kBufferBytes = 256 * kKiB;
 // Holds a buffer only while it writes, and reads nothing in that direction meanwhile.
 class Forwarder : public std::enable_shared_from_this<Forwarder> {
  public:
-  explicit Forwarder(EventLoop& loop)
+  explicit Forwarder(AsioLoop& loop)
       : loop_(loop),
         client_(loop.get_context()),
         destination_(loop.get_context()),
@@ -62,7 +62,7 @@ class Forwarder : public std::enable_shared_from_this<Forwarder> {
     std::ignore = destination_.close(ignored);
   }
 
-  EventLoop& loop_;
+  AsioLoop& loop_;
   DescriptorWatcher client_;
   DescriptorWatcher destination_;
   asio::steady_timer timeout_;
@@ -70,7 +70,7 @@ class Forwarder : public std::enable_shared_from_this<Forwarder> {
 
 }  // namespace
 
-void forward_socket(EventLoop& loop, FileDescriptor client_socket, const std::string& address) {
+void forward_socket(AsioLoop& loop, FileDescriptor client_socket, const std::string& address) {
   std::make_shared<Forwarder>(loop)->start(std::move(client_socket), address);
 }
 

@@ -7,7 +7,7 @@ constexpr std::chrono::seconds kHandshakeTimeout{20};
 
 }  // namespace
 
-Handshake::Handshake(EventLoop& loop, SSL_CTX& context, Greeting greeting,
+Handshake::Handshake(AsioLoop& loop, SSL_CTX& context, Greeting greeting,
                      Callback<AuthenticatedSocket> done)
     : loop_(loop),
       context_(context),

@@ -18,7 +18,7 @@ struct AuthenticatedSocket {
 // until it has called `done`. Its methods run on the loop's thread.
 class Handshake : public std::enable_shared_from_this<Handshake> {
  public:
-  Handshake(EventLoop& loop, SSL_CTX& context, Greeting greeting,
+  Handshake(AsioLoop& loop, SSL_CTX& context, Greeting greeting,
             Callback<AuthenticatedSocket> done);
 
   // With a `relay`, a first TLS session asks that to forward the socket, and a second follows.
@@ -40,7 +40,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void advance_tls();
   void finish(Result<AuthenticatedSocket> result);
 
-  EventLoop& loop_;
+  AsioLoop& loop_;
   SSL_CTX& context_;
   Greeting greeting_;
   Callback<AuthenticatedSocket> done_;  // Empty once finished or cancelled.

@@ -21,7 +21,7 @@ constexpr Duration kWarningInterval = 1s;
 
 }  // namespace
 
-Listener::Listener(EventLoop& loop, SSL_CTX& context, Greeting greeting, FileDescriptor socket,
+Listener::Listener(AsioLoop& loop, SSL_CTX& context, Greeting greeting, FileDescriptor socket,
                    AcceptCallback handle_accept)
     : loop_(loop),
       context_(context),

@@ -12,7 +12,7 @@ class Listener {
  public:
   using AcceptCallback = std::function<void(AuthenticatedSocket)>;
 
-  Listener(EventLoop& loop, SSL_CTX& context, Greeting greeting, FileDescriptor socket,
+  Listener(AsioLoop& loop, SSL_CTX& context, Greeting greeting, FileDescriptor socket,
            AcceptCallback handle_accept);
 
  private:
@@ -26,7 +26,7 @@ class Listener {
   void start_handshake(FileDescriptor socket, std::string peer_address);
   void log_warning(const std::string& message);
 
-  EventLoop& loop_;
+  AsioLoop& loop_;
   SSL_CTX& context_;
   Greeting greeting_;
   AcceptCallback handle_accept_;

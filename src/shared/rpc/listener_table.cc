@@ -11,9 +11,10 @@ namespace seamfs::rpc {
 namespace {
 
 // Returns null if the process is out of threads or descriptors.
-std::unique_ptr<EventLoop> start_loop(const std::string& thread_name) {
+template <typename Loop>
+std::unique_ptr<Loop> start_loop(const std::string& thread_name) {
   try {
-    return std::make_unique<EventLoop>(thread_name);
+    return std::make_unique<Loop>(thread_name);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start thread {}: {}", thread_name, error.what());
     return nullptr;
@@ -36,7 +37,7 @@ Status ListenerTable::add_endpoint(const std::string& address, Receiver receiver
   }
   if (!listeners_.contains(socket_address)) {
     raise_descriptor_limit();  // A server has two sockets for each client.
-    loop_.post_task([] { EventLoop::lower_priority(); });
+    loop_.post_task([] { AsioLoop::lower_priority(); });
     auto socket = open_listening_socket(socket_address);
     SEAMFS_RETURN_IF_ERROR(socket);
     listeners_[socket_address] = std::make_unique<Listener>(
@@ -90,7 +91,7 @@ void ListenerTable::start_forwarding(AuthenticatedSocket socket) {
                                   parameters.forward_address)) {
     return;
   }
-  if (!forwarding_loop_) forwarding_loop_ = start_loop("seamfs-forward");
+  if (!forwarding_loop_) forwarding_loop_ = start_loop<AsioLoop>("seamfs-forward");
   if (!forwarding_loop_) return;
   forwarding_loop_->post_task([&loop = *forwarding_loop_, socket = std::move(socket)]() mutable {
     forward_socket(loop, std::move(socket.socket), socket.parameters.forward_address);
@@ -110,7 +111,7 @@ EventLoop* ListenerTable::select_shared_loop(const SessionParameters& parameters
   }
   const size_t index = loops.size();
   const bool has_fragments = parameters.traffic_class == TrafficClass::kSharedFragments;
-  auto loop = start_loop(fmt::format("seamfs-{}io-{}", has_fragments ? "f" : "", index));
+  auto loop = start_loop<EventLoop>(fmt::format("seamfs-{}io-{}", has_fragments ? "f" : "", index));
   if (!loop) return nullptr;
   loop->disable_wakeup_preemption();
   loop->post_task([index] { select_block_pool(index); });

@@ -24,7 +24,7 @@ class ListenerTable {
   };
 
   // `loop` runs the handshakes.
-  ListenerTable(EventLoop& loop, SSL_CTX& context, Greeting greeting)
+  ListenerTable(AsioLoop& loop, SSL_CTX& context, Greeting greeting)
       : loop_(loop), context_(context), greeting_(std::move(greeting)) {}
 
   // Announces a transport that will listen. With several, shared sockets get threads of their own,
@@ -53,14 +53,14 @@ class ListenerTable {
                                             const std::shared_ptr<Connection>& connection,
                                             uint32_t number, uint8_t endpoint_index);
 
-  EventLoop& loop_;
+  AsioLoop& loop_;
   SSL_CTX& context_;
   const Greeting greeting_;
   std::mutex mutex_;
   std::map<std::string, std::unique_ptr<Listener>> listeners_;  // By HOST:PORT.
   std::map<std::string, Receiver> endpoints_;                   // By endpoint address.
   ForwardingPolicy forwarding_policy_;
-  std::unique_ptr<EventLoop> forwarding_loop_;
+  std::unique_ptr<AsioLoop> forwarding_loop_;
   size_t child_count_ = 0;
   size_t child_thread_count_ = 0;
   // Requests have their own, so that no commit waits for a thread that receives fragments (S8).

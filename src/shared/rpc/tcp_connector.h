@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "shared/rpc/event_loop.h"
+#include "shared/rpc/asio_loop.h"
 #include "shared/rpc/socket.h"
 
 namespace seamfs::rpc {
@@ -11,7 +11,7 @@ namespace seamfs::rpc {
 // `done`, and has no timeout. Its methods run on the loop's thread.
 class TcpConnector : public std::enable_shared_from_this<TcpConnector> {
  public:
-  TcpConnector(EventLoop& loop, Callback<FileDescriptor> done)
+  TcpConnector(AsioLoop& loop, Callback<FileDescriptor> done)
       : done_(std::move(done)), resolver_(loop.get_context()), socket_(loop.get_context()) {}
 
   void start(const std::string& address);

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <sys/timerfd.h>
 
+#include <system_error>
+
 #include "shared/rpc/boot_time.h"
 
 namespace seamfs::rpc {
@@ -28,9 +30,15 @@ ThreadedRuntime::ThreadedRuntime(EventLoop& timer_loop, EventLoop* task_loop)
     : random_engine_(create_random_engine()),
       timer_loop_(timer_loop),
       task_loop_(task_loop),
-      timer_descriptor_(timer_loop.get_context(),
-                        timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  wait_for_deadline();
+      timer_descriptor_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  if (!timer_descriptor_.is_open()) {
+    throw std::system_error(errno, std::generic_category(), "timerfd_create");
+  }
+  // Arming the descriptor resets its expiration count, so it is never read.
+  const Status status = timer_loop.watch_descriptor(
+      timer_descriptor_.get(), EPOLLIN | EPOLLET,
+      [this](uint32_t /*events*/) { run_exclusive([this] { run_due_timers(); }); });
+  if (!status) throw std::system_error(status.error().code, std::generic_category(), "epoll_ctl");
 }
 
 TimePoint ThreadedRuntime::get_time() const { return get_boot_time(); }
@@ -169,15 +177,6 @@ void ThreadedRuntime::check_lock_is_held() const {
       "the caller must hold the runtime lock; use run_exclusive()");
 }
 
-void ThreadedRuntime::wait_for_deadline() {
-  // Arming the descriptor resets its expiration count, so it is never read.
-  timer_descriptor_.async_wait(DescriptorWatcher::wait_read, [this](std::error_code error) {
-    if (error) return;
-    run_exclusive([this] { run_due_timers(); });
-    wait_for_deadline();
-  });
-}
-
 void ThreadedRuntime::run_due_timers() {
   const TimePoint now = get_time();
   while (!is_stopped_ && !timers_.empty() && timers_.begin()->first.first <= now) {
@@ -198,8 +197,7 @@ void ThreadedRuntime::arm_timer_descriptor() {
   const int64_t deadline_ns = next_deadline_.load().time_since_epoch().count();
   const itimerspec setting{
       .it_value = {deadline_ns / std::nano::den, deadline_ns % std::nano::den}};
-  SEAMFS_CHECK(timerfd_settime(timer_descriptor_.native_handle(), TFD_TIMER_ABSTIME, &setting,
-                               nullptr) == 0);
+  SEAMFS_CHECK(timerfd_settime(timer_descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
 }  // namespace seamfs::rpc

@@ -56,7 +56,6 @@ class ThreadedRuntime final : public Runtime {
   void run_submitted_tasks();
   void run_unless_stopped(Task task) const;
   void check_lock_is_held() const;
-  void wait_for_deadline();
   void run_due_timers();
   void set_deadline(TimePoint deadline);
   void arm_timer_descriptor();
@@ -86,7 +85,7 @@ class ThreadedRuntime final : public Runtime {
   // Never later than the first timer. Written under the runtime lock.
   std::atomic<TimePoint> next_deadline_ = TimePoint::max();
   std::mutex arm_mutex_;  // Orders the system calls that apply next_deadline_.
-  DescriptorWatcher timer_descriptor_;
+  FileDescriptor timer_descriptor_;
 };
 
 }  // namespace seamfs::rpc

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shared/protocol/network.h"
+#include "shared/rpc/asio_loop.h"
 #include "shared/rpc/event_loop.h"
 
 namespace seamfs::rpc {
@@ -18,7 +19,7 @@ class TransportLoops {
 
   // Runs the timers and the control connections.
   EventLoop& get_control_loop() { return control_loop_; }
-  EventLoop& get_handshake_loop() { return handshake_loop_; }
+  AsioLoop& get_handshake_loop() { return handshake_loop_; }
   // Runs the submitted tasks that found the runtime lock busy. Null with few data threads.
   EventLoop* get_task_loop() { return task_loop_.get(); }
   // Returns every loop that select_loop() can return.
@@ -42,7 +43,7 @@ class TransportLoops {
   std::vector<std::unique_ptr<EventLoop>> data_loops_;
   // As many again, so that no commit waits for a thread that receives or sends fragments (S8).
   std::vector<std::unique_ptr<EventLoop>> fragment_loops_;
-  EventLoop handshake_loop_{"seamfs-connect"};
+  AsioLoop handshake_loop_{"seamfs-connect"};
   std::unique_ptr<EventLoop> task_loop_;
   size_t outgoing_count_ = 0;
   size_t accepted_server_count_ = 0;

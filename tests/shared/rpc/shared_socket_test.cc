@@ -96,6 +96,16 @@ TEST_P(SharedSocketTest, MissingDiskClosesOnlyItsChannel) {
   expect_round_trip(id, 0);
 }
 
+TEST_P(SharedSocketTest, CreditArrivesWithoutAnyReply) {
+  for (const size_t size : {16 * kKiB, 100 * kKiB, 256 * kKiB}) {
+    const ConnectionId id = connect_to_disk(0);
+    for (size_t index = 0; index < 2 * kMiB / size; ++index) {
+      client.send_message(id, make_header(index), {bytes.slice(0, size)});
+      ASSERT_EQ(get_request_id(disks[0].messages.pop_value().header), index);
+    }
+  }
+}
+
 TEST_P(SharedSocketTest, PausedChannelQueuesAtTheSenderAndDelaysNoOther) {
   constexpr size_t kMessageCount = 64;
   const ConnectionId paused = connect_to_disk(0);
