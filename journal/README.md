@@ -141,6 +141,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Making 100,000 seeds pass in each mode](measurements/seed-sweeps.md)
 - [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
 - [The survey's speed against the baseline](measurements/survey-speed.md)
+- [System calls and wasted work in a survey](measurements/system-calls-and-wasted-work.md)
 - [Which tools work on mounts](measurements/tools-on-mounts.md)
 - [The uneven fleet and 2,000 writers on an idle machine](measurements/uneven-fleet-and-storms.md)
 - [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
