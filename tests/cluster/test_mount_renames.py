@@ -177,19 +177,20 @@ def test_getcwd_in_a_directory_that_was_moved_from_a_busy_parent(directories):
         assert Path.cwd() in (second / "incoming/job", second / "done/job")
 
 
+def rotate_directory(parent):
+    with contextlib.suppress(FileExistsError):
+        (parent / "out").mkdir()
+    rename_if_present(parent / "out", parent / uuid.uuid4().hex)
+
+
 @pytest.mark.parametrize("call", ["rmdir", "rename"])
 def test_removal_of_a_directory_that_another_node_rotates(directories, descriptors, call):
-    def rotate_directory():
-        with contextlib.suppress(FileExistsError):
-            (first / "out").mkdir()
-        rename_if_present(first / "out", first / uuid.uuid4().hex)
-
     def write_file():  # Saving these bytes delays the removal after its lookup.
         os.pwrite(descriptors[1], b"x" * (4 << 20), 0)
 
     first, second = directories[:2]
     error_codes = set()
-    with repeat_in_background(rotate_directory, write_file):
+    with repeat_in_background(lambda: rotate_directory(first), write_file):
         for _ in range(200 if call == "rmdir" else 20):
             try:
                 if call == "rmdir":
@@ -200,6 +201,29 @@ def test_removal_of_a_directory_that_another_node_rotates(directories, descripto
             except OSError as error:
                 error_codes.add(error.errno)
     assert error_codes <= {errno.ENOENT}
+
+
+def test_rename_onto_a_rotated_directory_waits_for_slow_flushes(private_cluster):
+    def stall_servers():  # Each stall outlasts the mount's hold of the destination, which is 2 s.
+        for _ in range(8):
+            with pause_nodes(private_cluster, [f"server-{index}" for index in range(3)]):
+                time.sleep(2.3)
+            time.sleep(0.25)
+
+    private_cluster.start("--servers", 3)
+    first, second = private_cluster.mount(), private_cluster.mount()
+    with (
+        open(second / "file", "wb", buffering=0) as file,
+        repeat_in_background(
+            lambda: rotate_directory(first), lambda: os.pwrite(file.fileno(), b"x" * (4 << 20), 0)
+        ),
+        ThreadPoolExecutor(1) as pool,
+    ):
+        stalls = pool.submit(stall_servers)
+        while not stalls.done():
+            (second / "staged").mkdir()
+            (second / "staged").rename(second / "out")
+        stalls.result()
 
 
 def test_rename_of_two_directories_that_another_node_has_moved(directories, request):

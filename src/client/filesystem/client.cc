@@ -244,6 +244,10 @@ void Client::erase_exited_writers(InodeId inode, const std::function<bool(uint32
   sessions_->get_losses().erase_writers(inode, has_exited);
 }
 
+void Client::flush_all_files(Callback<void> callback) {
+  sessions_->flush_all_files(std::move(callback));
+}
+
 void Client::sync_all_files(Callback<void> callback) {
   const HandleTable::Entries& handles = handles_->get_entries();
   auto next_handle = handles.begin();

@@ -62,6 +62,7 @@ struct CallingProcess {
   uint32_t process_id = 0;
   uint32_t uid = 0;
   std::vector<ByteRange> overridden_uids;  // Owners for whom a capability lets it act.
+  bool has_flushed_files = false;  // Its system call has already waited in flush_all_files().
 };
 
 struct OpenHandle {
@@ -100,6 +101,8 @@ class Client {
   // As sync_before_close() on every open handle. Also waits for the files that are being closed,
   // and reports the refused or lost bytes of closed files.
   void sync_all_files(Callback<void> callback);
+  // Waits until the earlier writes are saved or lost. The handles still report a loss.
+  void flush_all_files(Callback<void> callback);
 
   // Each call that changes the namespace, an attribute or a size first waits until this client's
   // earlier writes to all files are saved or lost. So does an unlock.

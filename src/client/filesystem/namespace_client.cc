@@ -60,6 +60,9 @@ void NamespaceClient::execute_call(Request request, Callback<Reply> callback,
   for (const ByteRange uids : calling_process_.overridden_uids) {
     encode_range(uids, request.add_overridden_uids());
   }
+  if (calling_process_.has_flushed_files) {
+    return send_request(std::move(request), std::move(callback), required_session);
+  }
   // Another node may take the change as the signal that this node's files are complete.
   sessions_.flush_all_files([this, request = std::move(request), callback = std::move(callback),
                              required_session](const Status& /*status*/) mutable {

@@ -63,6 +63,18 @@ bool LookupHistory::is_repeated_destination(pid_t thread_id, const EntryName& en
          std::chrono::steady_clock::now() < thread.retry_deadline;
 }
 
+void LookupHistory::extend_retry_deadline(pid_t thread_id, Duration delay) {
+  const std::lock_guard lock(mutex_);
+  threads_[thread_id].retry_deadline += delay;
+}
+
+bool LookupHistory::has_flushed_files(pid_t thread_id, const EntryName& entry) {
+  if (thread_id == 0) return false;  // Its last lookup may be another thread's.
+  const std::lock_guard lock(mutex_);
+  const Lookup& last_lookup = threads_[thread_id].lookups[0];
+  return last_lookup.entry == entry && last_lookup.has_flushed_files;
+}
+
 std::optional<LookupHistory::Lookup> LookupHistory::start_request(pid_t thread_id,
                                                                   const EntryName& entry) {
   const std::lock_guard lock(mutex_);

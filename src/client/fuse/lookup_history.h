@@ -19,6 +19,7 @@ class LookupHistory {
     EntryName entry;
     InodeId inode = 0;  // 0 if the lookup has failed.
     bool is_directory = false;
+    bool has_flushed_files = false;  // It has waited for the mount's earlier writes.
   };
 
   void record_lookup(pid_t thread_id, Lookup lookup);
@@ -35,6 +36,10 @@ class LookupHistory {
   void record_rename(pid_t thread_id, EntryName destination);
   // True if the kernel is probably repeating that rename.
   bool is_repeated_destination(pid_t thread_id, const EntryName& entry);
+  // The repetition may begin later by `delay`, which the thread has spent in a flush.
+  void extend_retry_deadline(pid_t thread_id, Duration delay);
+  // True if the thread's last lookup was of `entry`, and has flushed the mount's files.
+  bool has_flushed_files(pid_t thread_id, const EntryName& entry);
   // Call for each LOOKUP, and with an empty `entry` for each GETATTR. Returns a recorded move once
   // the thread has left the lookup of that directory.
   std::optional<Lookup> start_request(pid_t thread_id, const EntryName& entry);

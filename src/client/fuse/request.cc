@@ -21,7 +21,10 @@ Request::Request(fuse_req_t request)
 
 CallingProcess Request::get_process() const {
   const uint32_t process_id = read_process_id(caller.pid);
-  return {process_id != 0 ? process_id : static_cast<uint32_t>(caller.pid), caller.uid};
+  return {process_id != 0 ? process_id : static_cast<uint32_t>(caller.pid),
+          caller.uid,
+          {},
+          has_flushed_files};
 }
 
 Status Request::check_unanswered() {

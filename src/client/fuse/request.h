@@ -29,6 +29,7 @@ class Request {
   MountState& mount;
   const fuse_ctx caller;
   const RequestOrigin origin;
+  bool has_flushed_files = false;  // For get_process(). Only the handler uses it.
 
   // Calls `send(request, arguments...)` with a fuse_reply_* function, unless a reply has been
   // sent. Returns whether the kernel has taken this one.

@@ -96,8 +96,17 @@ void record_directory_entry(Request& request, InodeId id, const EntryName& entry
   request.mount.lookups.record_move(request.caller.pid, {entry, id, true});
 }
 
-// The kernel repeats a rename only once, so its destination must not change again before it.
-Result<wire::Inode> look_up_and_hold(MountState& mount, const EntryName& entry) {
+// The kernel repeats a rename only once, so its destination must not change again before it. A
+// hold is short, so the flush that the rename needs comes first.
+Result<wire::Inode> look_up_and_hold(MountState& mount, pid_t thread_id, const EntryName& entry) {
+  // A failed revalidation causes a second LOOKUP, which gets no lease while the hold of the first
+  // delays another node's change.
+  const InodeId held_directory = mount.lookups.find_directory(thread_id, entry);
+  mount.client.run_exclusive([&](Client& client) { client.release_name(held_directory); });
+  const auto flush_start_time = std::chrono::steady_clock::now();
+  std::ignore = mount.client.call(&Client::flush_all_files);
+  mount.lookups.extend_retry_deadline(thread_id,
+                                      std::chrono::steady_clock::now() - flush_start_time);
   const auto deadline = std::chrono::steady_clock::now() + kPathLookupTimeout;
   while (true) {
     auto inode = mount.names.look_up(entry.parent, entry.name.c_str());
@@ -123,14 +132,14 @@ Result<wire::Inode> look_up_entry(Request& request, const EntryName& entry) {
   const pid_t thread_id = request.caller.pid;
   mount.requests.wait_for_name_changes(request, entry.parent);
   finish_directory_move(request, entry);
-  auto inode = mount.lookups.is_repeated_destination(thread_id, entry)
-                   ? look_up_and_hold(mount, entry)
-                   : mount.names.look_up(entry.parent, entry.name.c_str());
+  const bool is_repeated = mount.lookups.is_repeated_destination(thread_id, entry);
+  auto inode = is_repeated ? look_up_and_hold(mount, thread_id, entry)
+                           : mount.names.look_up(entry.parent, entry.name.c_str());
   if (!inode) {
     mount.lookups.record_lookup(thread_id, {entry});
     return inode;
   }
-  const LookupHistory::Lookup lookup{entry, inode->id(), S_ISDIR(inode->mode())};
+  const LookupHistory::Lookup lookup{entry, inode->id(), S_ISDIR(inode->mode()), is_repeated};
   // A rename whose two names have one inode returns 0 without a request. That is wrong if
   // another node has renamed the file between the lookups.
   const auto alias = mount.lookups.find_alias(thread_id, lookup);
@@ -306,6 +315,7 @@ Status handle_rename(Request& request, fuse_ino_t parent, const char* name,
   const EntryName new_entry{new_parent, new_name};
   const InodeId directory = lookups.find_directory(request.caller.pid, {parent, name});
   rename.set_expected_replaced_inode(lookups.find_directory(request.caller.pid, new_entry));
+  request.has_flushed_files = lookups.has_flushed_files(request.caller.pid, new_entry);
   const Status status = call_for_caller(request, &Client::rename, parent, name, rename);
   request.mount.client.run_exclusive(
       [&](Client& client) { client.release_name(rename.expected_replaced_inode()); });
