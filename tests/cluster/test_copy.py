@@ -876,6 +876,22 @@ def test_verify_fails_without_the_manifests_of_the_top_directory(tmp_path):
     expect_failure('line": ERROR', "verify", copy, exit_status=2)
 
 
+@pytest.mark.parametrize("mounted_side", ["source", "destination", "both"])
+def test_copy_into_its_source_through_a_mount_fails(cluster, directories, mounted_side):
+    (directories[0] / "inner").mkdir()
+    (directories[0] / "line").write_bytes(b"line")
+    location = f"{cluster.client_file}:/{directories[0].name}"
+    source = location if mounted_side == "destination" else directories[0]
+    parent = location if mounted_side == "source" else directories[1]
+    run_copy(source, f"{parent}-copy")
+    for destination in (parent, f"{parent}/inner/copy"):
+        result = run_seamfs("copy", source, destination, check=False, timeout=120)
+        assert result.returncode == 1
+        assert "is the source or lies in it" in result.stderr
+    assert sorted(os.listdir(directories[0])) == ["inner", "line"]
+    assert not (directories[0] / "inner/copy/inner/copy").exists()
+
+
 def test_invalid_arguments(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     tree = tmp_path / "tree"

@@ -6,4 +6,5 @@
 - **Cause.** A file without a manifest counted as foreign even where no manifest showed that. Every unknown location counted as a local path.
 - **Fix.** `verify` skips a file only below a directory whose manifest lacks it. A colon before the first slash is refused, as `scp` and `rsync` also give it a meaning.
 - **Test.** `test_verify_fails_without_the_manifests_of_the_top_directory` and `test_invalid_arguments`.
-- **Left.** A copy into its own source recurses without end if one side is named through a mount, because the check compares locations.
+- **Also.** A copy into its own source recursed without end if one side was named through a mount, because the check compared locations. The traversal now refuses a
+  directory that has the destination's inode number and change time. `test_copy_into_its_source_through_a_mount_fails` covers it.

@@ -45,7 +45,9 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
                                     .is_write_once = inode.is_write_once(),
                                     .is_sealed = inode.is_sealed(),
                                     .link_target = inode.symlink_target()},
-                     .identity = make_identity(get_file_layout(inode))};
+                     .identity = make_identity(get_file_layout(inode)),
+                     .inode_number = inode.id(),
+                     .change_time_ns = inode.change_time_ns()};
   if (S_ISREG(inode.mode()) && inode.link_count() > 1) {
     status.attributes.link_group = status.identity;
   }

@@ -102,7 +102,13 @@ Result<EntryStatus> get_local_status(const Path& path, int descriptor) {
   } else {
     SEAMFS_RETURN_IF_ERROR(read_user_attributes(path, descriptor, attributes));
   }
-  return EntryStatus{std::move(attributes), make_identity(*status), make_stamp(*status)};
+  return EntryStatus{std::move(attributes), make_identity(*status), make_stamp(*status),
+                     status->stx_ino, count_nanoseconds(status->stx_ctime)};
+}
+
+bool is_on_seamfs_mount(const Path& path) {
+  const auto status = query_status(path, -1);
+  return status && is_seamfs_mount(*status);
 }
 
 Result<std::unique_ptr<LocalFile>> LocalFile::open(const Path& path, int flags, uint32_t mode) {

@@ -10,6 +10,7 @@ std::unexpected<Error> make_system_error(std::string_view action, const Path& pa
 
 // Returns the status of `descriptor`, or of `path` if it is negative.
 Result<EntryStatus> get_local_status(const Path& path, int descriptor = -1);
+bool is_on_seamfs_mount(const Path& path);
 
 // A file of a local file system. It has no versions, so any change counts as one of all bytes.
 class LocalFile : public RegularFile, public LockFile {

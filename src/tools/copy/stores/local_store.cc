@@ -45,6 +45,9 @@ Status write_user_attributes(const Path& path, const Attributes& attributes) {
 class LocalStore : public Store {
  public:
   [[nodiscard]] std::string get_location(const Path& path) const override { return path; }
+  [[nodiscard]] bool is_in_cluster(const Path& path) const override {
+    return is_on_seamfs_mount(path);
+  }
 
   Result<std::optional<EntryStatus>> get_status(const Path& path) override {
     auto status = get_local_status(path);

@@ -21,6 +21,8 @@ struct EntryStatus {
   Attributes attributes;
   std::string identity;  // Differs for another file at the same path.
   std::string stamp;     // Also differs after a change of the file.
+  uint64_t inode_number = 0;
+  int64_t change_time_ns = 0;
 };
 
 struct ChangeList {
@@ -116,6 +118,8 @@ class Store {
   [[nodiscard]] virtual std::string get_stored_name(const std::string& name) const { return name; }
   // True if its files have exact holes and seals, and so need no manifest to be a source.
   [[nodiscard]] virtual bool is_cluster() const { return false; }
+  // True if `path` is in a cluster, which a local path is through a mount.
+  [[nodiscard]] virtual bool is_in_cluster(const Path& /*path*/) const { return is_cluster(); }
   // False if directories, symbolic links and attributes exist only in manifests.
   [[nodiscard]] virtual bool is_file_system() const { return true; }
   [[nodiscard]] virtual uint64_t get_max_file_bytes() const { return kMaxFileBytes; }
@@ -161,6 +165,9 @@ struct Location {
   // For messages.
   [[nodiscard]] std::string quote() const;
 };
+
+// True if both name one directory of a cluster, through any cluster files or mounts.
+bool is_same_cluster_directory(const Location& first, const Location& second);
 
 std::unexpected<Error> make_foreign_file_error(const Location& file);
 

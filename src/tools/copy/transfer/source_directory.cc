@@ -23,7 +23,8 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
   if (!*status || !S_ISDIR((*status)->attributes.mode)) {
     return make_error(ENOENT, "the directory is missing");
   }
-  DirectoryListing listing{.attributes = (*status)->attributes};
+  DirectoryListing listing{.attributes = (*status)->attributes,
+                           .inode_number = (*status)->inode_number};
   const auto stored_names = store.list_directory(directory.path);
   SEAMFS_RETURN_IF_ERROR(stored_names);
   std::set<std::string> names(stored_names->begin(), stored_names->end());

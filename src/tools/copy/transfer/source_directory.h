@@ -12,6 +12,7 @@ Result<std::optional<Attributes>> find_entry(const Location& location);
 struct DirectoryListing {
   Attributes attributes;
   std::map<std::string, Attributes> entries;  // Excludes the manifests.
+  uint64_t inode_number = 0;
   bool has_manifest = false;
   bool is_owned_by_copy = false;         // As DirectoryManifest::owns_directory.
   bool has_reserved_name = false;        // An entry is named kManifestDirectoryName.

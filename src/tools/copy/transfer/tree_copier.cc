@@ -43,6 +43,7 @@ std::vector<std::string> list_ambiguous_names(const DirectoryListing& listing, c
 bool TreeCopier::run_round() {
   Progress& progress = context_.progress;
   const uint64_t old_failure_count = progress.failure_count;
+  destination_inode_number_ = 0;
   const auto attributes = find_entry(source_);
   if (!attributes) {
     progress.report_failure(source_.quote(), attributes.error());
@@ -115,6 +116,10 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
                                  bool needs_manifest) {
   auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster());
   SEAMFS_RETURN_IF_ERROR(listing);
+  if (is_destination(source, listing->inode_number)) {
+    return make_error(EINVAL, "the destination {} is the source or lies in it",
+                      destination_.quote());
+  }
   if (needs_manifest && !listing->has_manifest) {
     return make_error(ENOENT,
                       "it was not copied, or its manifests with its holes are missing. Copy it by "
@@ -149,6 +154,16 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
   }
   if (manifest) directories_.emplace_back(destination, std::move(*manifest));
   return {};
+}
+
+bool TreeCopier::is_destination(const Location& source, uint64_t inode_number) {
+  if (inode_number == 0 || !destination_.store->is_file_system()) return false;
+  if (destination_inode_number_ == 0) {
+    const auto status = destination_.store->get_status(destination_.path);
+    if (status && *status) destination_inode_number_ = (*status)->inode_number;
+  }
+  return inode_number == destination_inode_number_ &&
+         is_same_cluster_directory(source, destination_);
 }
 
 void TreeCopier::plan_links() {

@@ -35,6 +35,9 @@ class TreeCopier {
   void add_entry(const Location& source, const Location& destination, const Attributes& attributes,
                  bool needs_manifest);
   Status add_directory(const Location& source, const Location& destination, bool needs_manifest);
+  // True if the directory `source`, which has `inode_number`, is the destination under another
+  // name.
+  bool is_destination(const Location& source, uint64_t inode_number);
   void plan_links();
   void copy_files(const std::function<bool(const FileTask&)>& is_selected);
   static Status complete_file(FileTask& task, Destination& destination);
@@ -44,6 +47,7 @@ class TreeCopier {
 
   Location source_;
   Location destination_;
+  uint64_t destination_inode_number_ = 0;  // 0 until this round has found the destination.
   Context& context_;
   std::map<Path, FileState> states_;  // By source path, from the last round.
   // By source path: the directories that earlier rounds have copied, without their files'
