@@ -410,6 +410,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A primary without a manager hid a returned client's write](bugs/sessions/returned-client-hidden.md)
 - [A slow path from one primary is no longer bypassed](bugs/sessions/slow-path-from-one-primary.md)
 - [fsync over a slow uplink livelocks](bugs/sessions/slow-uplink-livelock.md)
+- [A slow writer was named late](bugs/sessions/slow-writer-is-named-late.md)
 - [A truncate that removes no byte erases an unreported loss](bugs/sessions/truncate-erases-an-unreported-loss.md)
 - [A disconnect released locks while a truncate was running](bugs/sessions/truncate-outlives-a-disconnect.md)
 - [A pending truncate outlived its caller's lock](bugs/sessions/truncate-outlives-its-lock.md)

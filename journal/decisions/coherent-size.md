@@ -21,6 +21,7 @@ The lease table counts write leases by session, so a survey's query costs four s
 
 The cost: `stat` and `open` of a file with up to three writers wait up to 10 s if one of them has just died, as reads
 already did. `fallocate` through a mount took 10.0 s for that reason, where `seamfs_extend` took 0.2 s.
+`survey watch` stood still for those 10 s, so its queries now skip the flush.
 
 ## Modification time
 

@@ -235,6 +235,25 @@ TEST_F(StalledWriterTest, IdleAndVerySlowWritersAreBehindUntilTheyResume) {
   run_healthy_survey(10s);
 }
 
+TEST_F(StalledWriterTest, WriterAtATenthOfTheRateIsBehindBesideDeadAndClosedWriters) {
+  set_pace(1);
+  run_healthy_survey(3s);
+  for (size_t node = 2; node < 5; ++node) kill_writer(node);
+  for (size_t node = 5; node < 8; ++node) {
+    writers[node].steps_per_record = 0;
+    ASSERT_OK(writers[node].file->close());
+  }
+  run_survey(5s);
+  writers[1].steps_per_record = 10;
+  run_survey(20s);
+  const auto states = list_stalled_writers();
+  EXPECT_THAT(states, testing::Contains(Pair("client-1", WriterStatus::BEHIND)));
+  EXPECT_FALSE(states.contains("client-0"));
+  writers[1].steps_per_record = 3;
+  run_survey(30s);
+  EXPECT_FALSE(list_stalled_writers().contains("client-1"));
+}
+
 TEST_F(StalledWriterTest, DriftPausesLateStartsAndFinishingAreHealthy) {
   for (size_t node = 0; node < 8; ++node) {
     writers[node].steps_per_record = 1 + node % 3;

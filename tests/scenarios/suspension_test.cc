@@ -741,6 +741,20 @@ TEST(TruncationRangeTest, CallsBelowTheNewSizeDoNotWait) {
   EXPECT_EQ(test.writer.get_size(), kRecord.end + 1);
 }
 
+// `survey watch` uses this option.
+TEST(CoherentSizeTest, QueryOfTheSavedSizeWaitsForNoWriter) {
+  SimulatedCluster cluster({.client = {.reads_saved_sizes = true}});
+  ASSERT_OK(cluster.connect_clients());
+  ScriptedFile writer(cluster, 0, "survey");
+  ScriptedFile watcher(cluster, 1, "survey");
+  ASSERT_OK(save_range(writer, kRecord));
+  ASSERT_OK(write_range(writer, get_record_range(2)));
+  cluster.stop_client(0, StopMode::kPowerLoss);
+  const auto size = watcher.start_get_size();
+  ASSERT_TRUE(cluster.run_until([&] { return size.is_finished(); }, 500ms));
+  EXPECT_EQ(size.wait_for_result(), kRecord.end);
+}
+
 TEST(CoherentSizeTest, QueryOfAFileWithManyWritersCausesNoCallback) {
   constexpr size_t kWriterCount = 4;
   SimulatedCluster cluster({.client_count = kWriterCount + 1});

@@ -19,7 +19,7 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
       context_{
           runtime, session,    router_,       flusher_,          budget_,
           gate_,   statistics, read_streams_, learned_patterns_, options.proposes_random_strides},
-      sizes_(runtime, router_),
+      sizes_(runtime, router_, options.reads_saved_sizes),
       saved_reads_(context_),
       locks_(router_, flusher_),
       close_task_(runtime, [this] { close_unused_files(); }) {

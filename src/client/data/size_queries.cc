@@ -48,6 +48,7 @@ void SizeQueries::send_requests(Query& query) {
   query.result = {};
   query.result.revision = UINT64_MAX;
   for (auto& [server, request] : requests) {
+    request.mutable_size()->set_skips_flush(skips_flush_);
     query.requests.push_back(
         router_.submit(scope_, std::move(request),
                        [this, &query](const Result<Reply>& reply) { handle_reply(query, reply); }));

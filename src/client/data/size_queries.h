@@ -15,7 +15,8 @@ struct SizeSample : FileSize {
 // query, but never one that was sent before the call.
 class SizeQueries {
  public:
-  SizeQueries(Runtime& runtime, RequestRouter& router) : runtime_(runtime), router_(router) {}
+  SizeQueries(Runtime& runtime, RequestRouter& router, bool skips_flush = false)
+      : runtime_(runtime), router_(router), skips_flush_(skips_flush) {}
 
   // Never runs `callback` before it returns.
   void query_size(const FileLayout& layout, Callback<SizeSample> callback);
@@ -42,6 +43,7 @@ class SizeQueries {
 
   Runtime& runtime_;
   RequestRouter& router_;
+  const bool skips_flush_;  // As SizeRequest.skips_flush.
   CallbackScope scope_;
   std::map<InodeId, Query> queries_;
 };

@@ -13,9 +13,11 @@ void InspectionArguments::add_to_command(CLI::App& command) {
   command.add_flag("--json", is_json, "Print JSON");
 }
 
-Result<InspectedFile> InspectedFile::open(const InspectionArguments& arguments) {
-  const auto config = load_client_config(arguments.cluster_file);
+Result<InspectedFile> InspectedFile::open(const InspectionArguments& arguments,
+                                          bool reads_saved_sizes) {
+  auto config = load_client_config(arguments.cluster_file);
   SEAMFS_RETURN_IF_ERROR(config);
+  config->client.reads_saved_sizes = reads_saved_sizes;
   auto client = BlockingClient::connect(*config);
   SEAMFS_RETURN_IF_ERROR(client);
   const auto handle = open_path(**client, arguments.path, O_RDONLY, 0);

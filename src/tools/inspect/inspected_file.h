@@ -21,7 +21,9 @@ struct InspectionArguments {
 struct InspectedFile {
   using ExtentPage = std::vector<wire::ExtentListReply::Entry>;
 
-  static Result<InspectedFile> open(const InspectionArguments& arguments);
+  // ClientOptions describes `reads_saved_sizes`.
+  static Result<InspectedFile> open(const InspectionArguments& arguments,
+                                    bool reads_saved_sizes = false);
 
   // Passes the saved extents in `range` to `visit`, ascending, a page at a time. Disturbs no
   // writer. With `ignores_writers`, the extents of different writers are merged.

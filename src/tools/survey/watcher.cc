@@ -79,8 +79,7 @@ class Watcher {
     if (const Duration age = Clock::now() - report_.sample.time;
         !requires_answers && age > kMaxSampleAge) {
       report_.problems.push_back(fmt::format(
-          "The progress is {} s old: a server or a writer does not answer. Run `seamfs status`.",
-          age / 1s));
+          "The progress is {} s old: a server does not answer. Run `seamfs status`.", age / 1s));
     }
     report_.bytes_per_second = compute_rate(kRateWindow);
     report_.mean_bytes_per_second = compute_rate(kMeanRateWindow);
@@ -172,7 +171,7 @@ std::string format_report(const WatchReport& report, const WatchArguments& argum
 }  // namespace
 
 Result<int> watch_survey(const WatchArguments& arguments) {
-  const auto file = InspectedFile::open(arguments.file);
+  const auto file = InspectedFile::open(arguments.file, /*reads_saved_sizes=*/true);
   SEAMFS_RETURN_IF_ERROR(file);
   install_signal_handlers();
   const std::string* attribute = find_extended_attribute(file->inode, kSurveyAttributeName);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "shared/common/escape.h"
 #include "shared/protocol/limits.h"
@@ -23,11 +24,16 @@ constexpr int kMaxMessageCount = 2000;
 constexpr double kStoppedLag = 2;
 constexpr double kBehindLag = 10;
 constexpr double kMaxLag = 15;
-// A writer that advances at this fraction of the mean rate does not fall behind.
+// A writer that advances at this fraction of the others' mean rate does not fall behind.
 constexpr double kMinRelativeRate = 0.25;
 
 bool is_running(const WriterStatus& status) {
   return status.state() == WriterStatus::WRITING || status.state() == WriterStatus::BEHIND;
+}
+
+bool has_written_planned_records(const wire::WriteProgress& progress) {
+  return progress.planned_end() != 0 &&
+         progress.last_run().end() + progress.stride() > progress.planned_end();
 }
 
 std::string describe_writer(const WriterStatus& writer) {
@@ -95,11 +101,13 @@ void WriterTable::record_progress(const SessionState& session,
     const uint64_t end = progress.last_run().end();
     const auto advance_bytes = static_cast<double>(end - status.progress().last_run().end());
     if (!is_new && advance_bytes > 0) {
-      const double weight = file.mean_advance_bytes > 0 ? 1.0 / file.writers.size() : 1;
-      file.mean_advance_bytes += weight * (advance_bytes - file.mean_advance_bytes);
+      writer.new_advance_bytes += advance_bytes;
+      ++writer.new_advance_count;
+      const double relative_advance =
+          advance_bytes /
+          (writer.peer_advance_bytes > 0 ? writer.peer_advance_bytes : advance_bytes);
       writer.lag_peer_seconds =
-          std::max(0.0, writer.lag_peer_seconds -
-                            advance_bytes / file.mean_advance_bytes / kMinRelativeRate);
+          std::max(0.0, writer.lag_peer_seconds - relative_advance / kMinRelativeRate);
     } else {
       writer.lag_peer_seconds = 0;  // It writes below its highest offset, at an unknown rate.
     }
@@ -134,6 +142,13 @@ void WriterTable::update_states() {
   for (auto entry = files_.begin(); entry != files_.end();) {
     File& file = entry->second;
     std::ranges::sort(file.new_ends);
+    file.new_advance_bytes = 0;
+    file.new_advance_count = file.active_writer_count = 0;
+    for (const Writer& writer : std::views::values(file.writers)) {
+      file.new_advance_bytes += writer.new_advance_bytes;
+      file.new_advance_count += writer.new_advance_count;
+      file.active_writer_count += is_active(writer) ? 1 : 0;
+    }
     for (auto writer = file.writers.begin(); writer != file.writers.end();) {
       writer = update_state(file, writer->second) ? std::next(writer) : file.writers.erase(writer);
     }
@@ -148,7 +163,40 @@ void WriterTable::update_states() {
   }
 }
 
+bool WriterTable::is_active(const Writer& writer) const {
+  return state_.get_active_time() - writer.write_time < kMaxReportAge ||
+         (writer.status.state() == WriterStatus::WRITING &&
+          !has_written_planned_records(writer.status.progress()));
+}
+
+void WriterTable::update_lag(const File& file, Writer& writer) const {
+  const wire::WriteProgress& progress = writer.status.progress();
+  const double advance_bytes = file.new_advance_bytes - std::exchange(writer.new_advance_bytes, 0);
+  const auto advance_count =
+      static_cast<double>(file.new_advance_count - std::exchange(writer.new_advance_count, 0));
+  const auto peer_count =
+      static_cast<double>(file.active_writer_count - (is_active(writer) ? 1 : 0));
+  if (peer_count == 0) return;
+  if (advance_count > 0) {
+    const double weight =
+        writer.peer_advance_bytes > 0 ? std::min(1.0, advance_count / peer_count) : 1;
+    writer.peer_advance_bytes +=
+        weight * (advance_bytes / advance_count - writer.peer_advance_bytes);
+  }
+  const bool is_current =
+      progress.is_closed() || state_.get_active_time() - writer.report_time < kMaxReportAge;
+  if (!is_current || progress.stride() == 0) return;
+  const auto [first_equal, last_equal] =
+      std::ranges::equal_range(file.new_ends, progress.last_run().end());
+  writer.idle_peer_seconds += (file.new_ends.size() - (last_equal - first_equal)) / peer_count;
+  const auto first_ahead =
+      std::ranges::upper_bound(file.new_ends, progress.last_run().end() + progress.stride());
+  writer.lag_peer_seconds =
+      std::min(kMaxLag, writer.lag_peer_seconds + (file.new_ends.end() - first_ahead) / peer_count);
+}
+
 bool WriterTable::update_state(const File& file, Writer& writer) {
+  update_lag(file, writer);
   WriterStatus& status = writer.status;
   const wire::WriteProgress& progress = status.progress();
   const auto session = sessions_.get_sessions().find(status.session());
@@ -161,23 +209,9 @@ bool WriterTable::update_state(const File& file, Writer& writer) {
       return true;
     }
   }
-  const bool is_current =
-      progress.is_closed() || state_.get_active_time() - writer.report_time < kMaxReportAge;
-  if (is_current && progress.stride() != 0 && file.writers.size() > 1) {
-    const auto peer_count = static_cast<double>(file.writers.size() - 1);
-    const auto [first_equal, last_equal] =
-        std::ranges::equal_range(file.new_ends, progress.last_run().end());
-    writer.idle_peer_seconds += (file.new_ends.size() - (last_equal - first_equal)) / peer_count;
-    const auto first_ahead =
-        std::ranges::upper_bound(file.new_ends, progress.last_run().end() + progress.stride());
-    writer.lag_peer_seconds = std::min(
-        kMaxLag, writer.lag_peer_seconds + (file.new_ends.end() - first_ahead) / peer_count);
-  }
   if (progress.is_closed()) {
-    const bool lacks_records =
-        progress.planned_end() != 0
-            ? progress.last_run().end() + progress.stride() <= progress.planned_end()
-            : writer.lag_peer_seconds >= kStoppedLag;
+    const bool lacks_records = progress.planned_end() != 0 ? !has_written_planned_records(progress)
+                                                           : writer.lag_peer_seconds >= kStoppedLag;
     const bool is_stopped = lacks_records && writer.idle_peer_seconds >= kStoppedLag;
     status.set_state(is_stopped ? WriterStatus::STOPPED : WriterStatus::CLOSED);
   } else {

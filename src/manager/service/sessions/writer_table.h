@@ -33,8 +33,8 @@ class WriterTable {
 
  private:
   using WriterKey = std::pair<SessionId, uint64_t>;  // With the handle.
-  // Times are active times. A peer second passes when each other writer of the file has reported a
-  // write, so a pause of all writers counts against none.
+  // Times are active times. A peer second passes when each other active writer of the file has
+  // reported a write, so a pause of all writers counts against none.
   struct Writer {
     wire::WriterStatus status;
     TimePoint start_time;
@@ -43,18 +43,26 @@ class WriterTable {
     uint64_t report_sequence = 0;
     double idle_peer_seconds = 0;  // Since its last write.
     double lag_peer_seconds = 0;   // Of writers beyond its next record. Its writes reduce this.
+    double new_advance_bytes = 0;  // Of its reports since update_states().
+    size_t new_advance_count = 0;
+    double peer_advance_bytes = 0;  // The moving average of the other writers' reports.
     bool has_session = true;
   };
   struct File {
     std::map<WriterKey, Writer> writers;
     std::vector<uint64_t> new_ends;  // Of the reports with a write since update_states().
-    double mean_advance_bytes = 0;   // Of such a report.
-    TimePoint open_time;             // When it last had a running writer.
+    double new_advance_bytes = 0;    // The sums over `writers`.
+    size_t new_advance_count = 0;
+    size_t active_writer_count = 0;
+    TimePoint open_time;  // When it last had a running writer.
     bool has_running_writer = false;
   };
 
   [[nodiscard]] bool has_writer(InodeId inode, WriterKey key) const;
   void record_progress(const SessionState& session, const wire::WriteProgress& progress);
+  // True if it has just written, or is expected to write.
+  [[nodiscard]] bool is_active(const Writer& writer) const;
+  void update_lag(const File& file, Writer& writer) const;
   // Returns false if the writer is obsolete.
   bool update_state(const File& file, Writer& writer);
   static void erase_replaced_writers(File& file);

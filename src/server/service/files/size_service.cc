@@ -61,8 +61,10 @@ bool SizeService::flush_writers(Query& query) {
   if (!query.needs_flush || !SEAMFS_RULE("L16")) return true;
   const InodeId inode = query.request.get_inode();
   // A file that shows as sealed must have its final size.
+  const bool needs_final_size = is_being_sealed(server_.map, inode);
+  if (query.request.message.size().skips_flush() && !needs_final_size) return true;
   const size_t max_writer_count =
-      is_being_sealed(server_.map, inode) ? server_.map.sessions.size() : kMaxFlushedWriterCount;
+      needs_final_size ? server_.map.sessions.size() : kMaxFlushedWriterCount;
   std::set<SessionId> writers;
   std::vector<std::pair<PrimaryGroup*, SessionId>> holders;
   bool has_unreported_holder = false;
