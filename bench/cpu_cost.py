@@ -61,7 +61,9 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=1, help="surveys, each removed before the next")
     parser.add_argument("survey_options", nargs="*", help="options of `seamfs bench survey`")
     arguments = parser.parse_intermixed_args()
-    cluster_options = [f"--servers={arguments.servers}", f"--disks={arguments.disks}"]
+    cluster_options = [f"--servers={arguments.servers}"]
+    if arguments.disks != 1:  # The first version lacks the option.
+        cluster_options.append(f"--disks={arguments.disks}")
     if arguments.no_payload_encryption:
         cluster_options.append("--no-payload-encryption")
 

@@ -2,7 +2,7 @@
 """Alternates surveys without and with every protection in use, each on a new local cluster.
 
 The protected survey has a write-once directory with a quota, a reservation, read-only readers,
-1,000 files in the trash and 200 revoked certificates.
+files in the trash and revoked certificates.
 
 Example: PYTHONPATH=python bench/protection_cost.py build/release/bin/seamfs /dev/shm --bytes 10GB
 """
@@ -19,8 +19,6 @@ import seamfs
 from cpu_cost import get_cpu_seconds
 
 SURVEY_PATH = "surveys/line.sgy"
-TRASH_FILE_COUNT = 1000
-REVOKED_COUNT = 200
 START_DELAY_S = 4
 
 
@@ -30,10 +28,10 @@ def run_command(*command: object) -> bytes:
 
 def enable_protections(arguments: argparse.Namespace, cluster: Path) -> None:
     run_command(arguments.seamfs, "init", cluster / "cluster.toml", cluster, "--reader", "analyst")
-    for serial in range(1, REVOKED_COUNT + 1):
+    for serial in range(1, arguments.revocations + 1):
         run_command(arguments.seamfs, "revoke", cluster / "admin.toml", f"{serial:016x}")
     with seamfs.Client(cluster / "client.toml") as client:
-        for _ in range(TRASH_FILE_COUNT):
+        for _ in range(arguments.trashed_files):
             with client.open("deleted", "w") as file:
                 file.write(b"record")
             client.unlink("deleted")
@@ -98,6 +96,8 @@ def main() -> None:
     parser.add_argument("--bytes", default="4GB")
     parser.add_argument("--writers", default="40")
     parser.add_argument("--readers", default="4")
+    parser.add_argument("--revocations", type=int, default=200, help="revoked certificates")
+    parser.add_argument("--trashed-files", type=int, default=1000, help="files in the trash")
     parser.add_argument("survey_options", nargs="*", help="options of `seamfs bench survey`")
     arguments = parser.parse_intermixed_args()
 
