@@ -197,6 +197,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A wrapper counts as closed before its bytes are saved](bugs/libraries/python-wrapper-closed-before-its-save.md)
 - [Wrappers that stayed open at exit lost accepted bytes](bugs/libraries/python-wrapper-open-at-finalization.md)
 - [Restore checks the user of the connection](bugs/libraries/restore-after-seteuid.md)
+- [A failure to start a thread left all signals blocked](bugs/libraries/signals-blocked-at-the-thread-limit.md)
 - [Fatal signals that did not end a blocked call](bugs/libraries/signals-that-dump-core.md)
 - [Bytes in a stdio buffer are not saved at exit](bugs/libraries/stdio-buffer-at-exit.md)
 - [`pthread_cancel` in a call aborted the process](bugs/libraries/thread-cancellation.md)

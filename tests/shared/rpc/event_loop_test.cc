@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <array>
+#include <csignal>
 
 #include "shared/rpc/transport_fixture.h"
 
@@ -76,6 +77,29 @@ TEST(EventLoopTest, StoppedLoopDestroysItsTasksWithoutRunningThem) {
   }
   EXPECT_FALSE(*has_run);
   EXPECT_EQ(has_run.use_count(), 1);
+}
+
+TEST(EventLoopTest, FailureToStartTheThreadRestoresTheSignalMask) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  pthread_attr_t attributes;
+  ASSERT_EQ(pthread_getattr_default_np(&attributes), 0);
+  size_t default_stack_size = 0;
+  pthread_attr_getstacksize(&attributes, &default_stack_size);
+  const auto set_default_stack_size = [&](size_t size) {
+    pthread_attr_setstacksize(&attributes, size);
+    EXPECT_EQ(pthread_setattr_default_np(&attributes), 0);
+  };
+
+  set_default_stack_size(size_t{1} << 60);  // Exceeds the address space.
+  EXPECT_THROW(EventLoop("test"), std::system_error);
+  set_default_stack_size(default_stack_size);
+  pthread_attr_destroy(&attributes);
+
+  pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+  EXPECT_EQ(sigismember(&signals, SIGTERM), 0);
 }
 
 }  // namespace
