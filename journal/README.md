@@ -210,6 +210,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [etcd never started on a starved machine](bugs/metadata/cold-start-on-a-starved-machine.md)
 - [Defragmentation crashed etcd on a nearly full disk](bugs/metadata/defragmentation-crashes-etcd.md)
 - [etcd's certificate expired without a warning](bugs/metadata/etcd-certificate-expires-unnoticed.md)
+- [etcd's discovery stalled cold starts](bugs/metadata/etcd-discovery-stall.md)
 - [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
 - [An etcd directory of another installation](bugs/metadata/foreign-etcd-directory.md)
 - [An idle connection hid a restarted manager for 20 s](bugs/metadata/idle-standby-connection.md)

@@ -24,15 +24,7 @@ peers' logs, and waits until it has seen each of them stopped. The first member'
 A member now waits while a peer has stopped after another one started, unless its own start completes a quorum. That never applies to three.
 After the change, 30,000 seeds passed with up to two blank or old disks, and 30,000 with any number.
 
-## Open: two empty members on the real etcd
-
-With one current log, a quorum needs two empty members. That cold start stalled in two of six runs of `test_old_and_empty_disks_of_two_managers_lose_nothing`, which is skipped until this is fixed.
-A member's first start fetches the member list from its peers, apparently in the order of their URLs. The model has no such step. The logs showed two failures:
-
-1. It exits with "failed to get raft cluster member(s)" beside the other empty member. That one has log files from an earlier attempt, needs no list, and wins every later race.
-2. Both start at once and stay unreachable for 10 s, probably because each waits for the other's answer.
-
-Starting a member with log files 2 s late addresses only the first, and two of six runs still stalled with the second. First starts would also have to be staggered.
+On the real etcd, a cold start with two empty members [stalled in etcd's discovery](../bugs/metadata/etcd-discovery-stall.md), which the model lacks.
 
 ## Growth
 

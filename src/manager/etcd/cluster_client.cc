@@ -128,6 +128,20 @@ Result<std::vector<EtcdMember>> EtcdClusterClient::list_current_members() {
   return make_error(EAGAIN, "no other member runs");
 }
 
+Result<RaftIdentity> EtcdClusterClient::read_local_identity() {
+  for (const EtcdMember& source : options_.members) {
+    for (const Entry& entry : list_entries(source).value_or(std::vector<Entry>())) {
+      RaftIdentity identity{.member_id = entry.id};
+      if (entry.is_of(options_.get_local_member()) &&
+          absl::SimpleHexAtoi(client_.get_response_field("X-Etcd-Cluster-ID"),
+                              &identity.cluster_id)) {
+        return identity;
+      }
+    }
+  }
+  return make_error(EAGAIN, "no running member lists {}", options_.get_local_member().name);
+}
+
 Status EtcdClusterClient::prepare_rejoin() {
   const EtcdMember* leader = nullptr;
   const EtcdMember* follower = nullptr;

@@ -35,6 +35,8 @@ class EtcdClusterClient {
 
   // Returns the members as a running peer knows them, without client addresses. Needs no quorum.
   Result<std::vector<EtcdMember>> list_current_members();
+  // Returns the local member's IDs as a running peer knows them. Needs no quorum.
+  Result<RaftIdentity> read_local_identity();
   // Makes the other members elect a new leader while the local one is stopped. A quorum of them
   // then has every committed entry, and none of it relies on an earlier vote or acknowledgement of
   // it.

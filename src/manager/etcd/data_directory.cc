@@ -89,6 +89,10 @@ Status EtcdDirectory::prepare_bootstrap() try {
   return convert_error(error);
 }
 
+Status EtcdDirectory::prepare_empty_start(RaftIdentity identity) {
+  return create_empty_log(path_ / kMember, identity);
+}
+
 Status EtcdDirectory::record_identity() {
   SEAMFS_RETURN_IF_ERROR(check_member_index());
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(path_));

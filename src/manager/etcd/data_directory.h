@@ -32,6 +32,8 @@ class EtcdDirectory {
   Status move_data_aside();
   // Leaves the member without any file. Requires that it has no readable log.
   Status prepare_bootstrap();
+  // Gives a member without a log file an empty one, with which etcd asks no peer at its start.
+  Status prepare_empty_start(RaftIdentity identity);
   // Clears DataSummary::is_restored.
   Status record_identity();
   // Ends the catching up of a member that serves `head`, and deletes the redundant copies.

@@ -16,6 +16,9 @@ class JsonClient {
   // Sends a POST, or a GET if `body` is null. Fails as HttpClient does.
   Result<Json> send_request(const std::string& address, std::string_view path, const Json& body,
                             Duration timeout);
+  [[nodiscard]] std::string get_response_field(const char* name) const {
+    return client_.get_response_field(name);
+  }
 
  private:
   HttpClient client_;

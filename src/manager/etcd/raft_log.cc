@@ -10,6 +10,7 @@
 #include "manager/service/storage/keys.h"
 #include "shared/common/arithmetic.h"
 #include "shared/common/buffer.h"
+#include "shared/common/durable_file.h"
 #include "shared/protocol/etcd.pb.h"
 #include "shared/protocol/metadata.pb.h"
 
@@ -22,9 +23,11 @@ using google::protobuf::UnknownFieldSet;
 // A log file is a sequence of frames: a little-endian 64-bit word with the record's length in
 // its low 56 bits, the record, and padding to 8 bytes. A record is a protobuf message with a
 // type (field 1), a running CRC32C (field 2) and data (field 3).
-enum RecordType : uint64_t { kEntry = 2, kChecksum = 4, kSnapshot = 5 };
+enum RecordType : uint64_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapshot = 5 };
 constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
 constexpr uint64_t kMaxRecordBytes = 64 * kMiB;
+// etcd repairs a torn write only if the file extends beyond the record.
+constexpr uint64_t kLogFileBytes = 64'000'000;
 
 const UnknownField* find_field(const UnknownFieldSet& message, int number,
                                UnknownField::Type type) {
@@ -52,6 +55,30 @@ bool read_record(std::istream& file, UnknownFieldSet& record) {
   if (!file || length == 0 || length > kMaxRecordBytes) return false;
   std::string frame(round_up(length, 8), '\0');
   return file.read(frame.data(), frame.size()) && record.ParseFromArray(frame.data(), length);
+}
+
+// `checksum` is the running CRC32C of the file.
+std::string encode_frame(RecordType type, const std::string& data, uint32_t& checksum) {
+  checksum = extend_crc32c(checksum, std::as_bytes(std::span(data)));
+  UnknownFieldSet record;
+  record.AddVarint(1, type);
+  record.AddVarint(2, checksum);
+  record.AddLengthDelimited(3, data);
+  std::string bytes;
+  record.SerializeToString(&bytes);
+  const uint64_t padding = round_up(bytes.size(), 8) - bytes.size();
+  const uint64_t word = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+  return std::string(reinterpret_cast<const char*>(&word), sizeof(word)) + bytes +
+         std::string(padding, '\0');
+}
+
+std::string encode_integer_pair(uint64_t first, uint64_t second) {
+  UnknownFieldSet message;
+  message.AddVarint(1, first);
+  message.AddVarint(2, second);
+  std::string bytes;
+  message.SerializeToString(&bytes);
+  return bytes;
 }
 
 // A write of the head by the manager. Its guard may have failed.
@@ -147,17 +174,22 @@ void apply_changes(const FileSummary& file, LogSummary& log) {
   }
 }
 
-}  // namespace
-
-LogSummary read_log_summary(const std::filesystem::path& member_directory, size_t member_count) {
-  std::set<std::filesystem::path, std::greater<>> paths;  // Names start with a sequence number.
+// Returns the newest file first: the names start with a sequence number.
+auto list_log_files(const std::filesystem::path& member_directory) {
+  std::set<std::filesystem::path, std::greater<>> paths;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(member_directory / "wal", error)) {
     if (entry.path().extension() == ".wal") paths.insert(entry.path());
   }
+  return paths;
+}
+
+}  // namespace
+
+LogSummary read_log_summary(const std::filesystem::path& member_directory, size_t member_count) {
   LogSummary log;
   bool has_entry = false;
-  for (const auto& path : paths) {
+  for (const auto& path : list_log_files(member_directory)) {
     const FileSummary file = summarize_file(path);
     log.position = std::max(log.position, file.last_snapshot);
     if (file.last_entry.index > member_count && !std::exchange(has_entry, true)) {
@@ -167,6 +199,21 @@ LogSummary read_log_summary(const std::filesystem::path& member_directory, size_
     if (!file.changes.empty()) break;
   }
   return log;
+}
+
+Status create_empty_log(const std::filesystem::path& member_directory, RaftIdentity identity) {
+  if (!list_log_files(member_directory).empty()) return {};
+  uint32_t checksum = 0;
+  std::string contents = encode_frame(kChecksum, "", checksum);
+  contents += encode_frame(kMetadata, encode_integer_pair(identity.member_id, identity.cluster_id),
+                           checksum);
+  contents += encode_frame(kSnapshot, encode_integer_pair(0, 0), checksum);  // Index and term.
+  const auto path = member_directory / "wal" / "0000000000000000-0000000000000000.wal";
+  SEAMFS_RETURN_IF_ERROR(replace_file(path, contents, 0600));
+  std::error_code error;
+  std::filesystem::resize_file(path, kLogFileBytes, error);
+  if (!error) return {};
+  return make_error(error.value(), "cannot extend {}: {}", path.string(), error.message());
 }
 
 }  // namespace seamfs

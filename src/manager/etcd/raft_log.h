@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "shared/common/result.h"
 #include "shared/common/types.h"
 
 namespace seamfs {
@@ -32,9 +33,19 @@ struct LogSummary {
   bool operator==(const LogSummary&) const = default;
 };
 
+// The IDs that etcd has assigned.
+struct RaftIdentity {
+  uint64_t member_id = 0;
+  uint64_t cluster_id = 0;
+};
+
 // Reads the write-ahead log in the directory "member" of a stopped etcd 3.4 member, up to its first
 // damaged record. The position is empty if there is no log, or if the member never got beyond the
 // entries that add the `member_count` initial members.
 LogSummary read_log_summary(const std::filesystem::path& member_directory, size_t member_count);
+
+// Durably writes the log without entries that etcd creates when it joins a cluster. Does nothing if
+// `member_directory` has a log file.
+Status create_empty_log(const std::filesystem::path& member_directory, RaftIdentity identity);
 
 }  // namespace seamfs

@@ -275,7 +275,13 @@ class ThreadedSupervisor : public EtcdSupervisor {
     }
     spdlog::info("{} starts: term={} index={} revision={}", get_name(), log.position.term,
                  log.position.index, log.last_revision);
-    if (log.position.empty()) return client_.list_current_members();
+    if (log.position.empty()) {
+      // etcd's own discovery fails if the first peer that answers is empty too, and waits for 10 or
+      // 20 s for each peer that is paused or also in its discovery.
+      const auto identity = client_.read_local_identity();
+      SEAMFS_RETURN_IF_ERROR(identity);
+      SEAMFS_RETURN_IF_ERROR(directory_.prepare_empty_start(*identity));
+    }
     return options_.members;
   }
 

@@ -445,6 +445,17 @@ TEST_F(SupervisorTest, ColdStartWithOneMemberMissing) {
   expect_counter();
 }
 
+TEST_F(SupervisorTest, EmptyMemberStartsBesideAPausedOne) {
+  end_supervision_of_member_1();
+  stop_with_old_disk(0);
+  supervisors = {};
+  send_signal(1, SIGSTOP);
+  ASSERT_TRUE(EtcdDirectory(options[0]).move_data_aside());
+  restart_supervisors({0, 2});
+  ASSERT_TRUE(wait_until([this] { return is_serving(0); }));
+  expect_counter();
+}
+
 TEST_F(SupervisorTest, StartsFromRestoredCopyOfOneDatabase) {
   // etcd syncs its database file every 100 ms and when it stops cleanly.
   stop_supervisor(2);
