@@ -1,13 +1,17 @@
 """Issuing, renewing and revoking certificates, as docs/certificates.md describes it."""
 
 import concurrent.futures
+import contextlib
 import errno
+import http.client
 import json
 import os
 import re
 import shutil
+import ssl
 import subprocess
 import time
+import tomllib
 
 import pytest
 import seamfs
@@ -286,6 +290,32 @@ def run_init_with_short_validity(cluster, *options):
     spec.write_text("certificate_days = 5\n" + original_spec)
     run_init(cluster, *options)
     spec.write_text(original_spec)
+
+
+@pytest.mark.parametrize(("port_offset", "path"), [(2, "/version"), (3, "/members")])
+def test_etcd_answers_only_its_own_certificates(cluster, tmp_path, port_offset, path):
+    spec_path = cluster.directory / "cluster.toml"
+    manager = tomllib.loads(spec_path.read_text())["manager"][0]
+    manager_directory = cluster.directory / "manager-0"
+
+    def is_answered(certificate):
+        context = ssl.create_default_context(cafile=manager_directory / "etcd-authority.pem")
+        if certificate:
+            context.load_cert_chain(certificate, certificate.with_suffix(".key"))
+        connection = http.client.HTTPSConnection(
+            manager["host"], manager["port"] + port_offset, timeout=60, context=context
+        )
+        with contextlib.closing(connection), contextlib.suppress(ssl.SSLError, ConnectionError):
+            connection.request("GET", path)
+            return connection.getresponse() is not None
+        return False
+
+    run_seamfs("init", spec_path, tmp_path)  # Another installation with the same names and hosts.
+    wait_until(lambda: is_answered(manager_directory / "etcd.pem"))
+    own_certificates = list(cluster.directory.glob("*/seamfs.pem"))
+    assert own_certificates
+    for certificate in (None, tmp_path / "manager-0" / "etcd.pem", *own_certificates):
+        assert not is_answered(certificate), certificate
 
 
 def test_etcd_certificate_is_monitored_and_renewed_with_its_manager(private_cluster):

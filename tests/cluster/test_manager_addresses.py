@@ -1,20 +1,28 @@
 """Follows "Change the addresses" in docs/operations.md, on the real etcd."""
 
 import re
-import shutil
 import subprocess
+from urllib.parse import urlsplit
 
 import pytest
 from local_cluster import MANAGERS, SEAMFS, run_seamfs, wait_until
-from test_five_managers import list_control_nodes, restart_manager, wait_for_members
+from test_five_managers import (
+    count_catch_ups,
+    list_control_nodes,
+    restart_manager,
+    wait_for_members,
+)
 from test_metadata_recovery import (
     count_log_messages,
+    delete_etcd_directories,
     read_file,
-    run_recovery,
+    send_etcd_request,
+    start_and_recover,
     wait_for_backup,
     write_file,
 )
 
+NODES = (*MANAGERS, "server-0", "server-1", "server-2")
 SURVEY = ("--file", "/survey", "--writers", 2, "--duration", 1, "--rate", "4MB")
 
 
@@ -52,9 +60,17 @@ def list_addresses(subnet):
     return [f"127.0.{subnet}.{index + 1}" for index in range(3)]
 
 
+def list_peer_hosts(cluster, index):
+    """Returns the hosts in the membership of etcd member `index`, which listens on 0.0.0.0."""
+    response = send_etcd_request(cluster, index, "/v3/cluster/member/list", host="127.0.0.1")
+    members = response["members"] if response else []
+    return sorted(urlsplit(member["peerURLs"][0]).hostname for member in members)
+
+
 def test_managers_get_names_whose_addresses_then_change(private_cluster, run_with_hosts, tmp_path):
     cluster = private_cluster
     cluster.start("--servers", 3)
+    wait_for_members(cluster)
     survey = ["bench", "survey", cluster.client_file, *SURVEY, "--saved-log", tmp_path / "saved"]
     run_seamfs(*survey, "--keep")
     cluster.stop()
@@ -62,19 +78,23 @@ def test_managers_get_names_whose_addresses_then_change(private_cluster, run_wit
     names = [f"node-{index}" for index in range(3)]
     set_hosts(cluster, names, ["0.0.0.0"] * 3)
     run_with_hosts(1, "local", "up", cluster.directory)
-    wait_until(lambda: count_log_messages(cluster, "manager-*", "to https://node-") == 3)
+    wait_until(lambda: all(list_peer_hosts(cluster, index) == names for index in range(3)))
     cluster.stop()
+    old_counts = [count_catch_ups(cluster, index) for index in range(3)]
 
     set_hosts(cluster, names, list_addresses(2))  # Nothing listens on the previous addresses.
     run_with_hosts(2, "local", "up", cluster.directory)
     run_with_hosts(2, *survey, "--verify")
-    wait_until(lambda: count_log_messages(cluster, "manager-*", "has caught up") >= 9)
+    wait_until(
+        lambda: all(count_catch_ups(cluster, index) > old_counts[index] for index in range(3))
+    )
 
 
 @pytest.mark.loads_library
 def test_one_address_changes_while_running_and_all_change_with_a_recovery(private_cluster):
     cluster = private_cluster
     cluster.start("--servers", 3)
+    wait_for_members(cluster)
     write_file(cluster, "/file", b"saved")
     addresses = ["127.0.1.1", "127.0.0.1", "127.0.0.1"]
     set_hosts(cluster, addresses, addresses)
@@ -86,19 +106,15 @@ def test_one_address_changes_while_running_and_all_change_with_a_recovery(privat
     wait_for_members(cluster, [2])  # The moved member is needed for the quorum.
     cluster.stop()
     cluster.start()
+    cluster.wait_until_healthy()
     wait_for_backup(cluster)
-    cluster.stop()
+    cluster.kill_nodes(*cluster.list_nodes())  # An orderly stop could still change the map.
 
     set_hosts(cluster, list_addresses(2), list_addresses(2))
-    for node in (*MANAGERS, "server-0", "server-1", "server-2"):
+    for node in NODES:
         cluster.start_node(node)
     wait_until(lambda: count_log_messages(cluster, "manager-*", "only a quorum can change that"))
     cluster.stop()
-    for index in range(3):
-        shutil.rmtree(cluster.directory / f"etcd-{index}" / "data")
-    for node in (*MANAGERS, "server-0", "server-1", "server-2"):
-        cluster.start_node(node)
-    wait_until(lambda: count_log_messages(cluster, "manager-*", "refuses to serve"))
-    assert "every acknowledged change" in run_recovery(cluster)
-    cluster.wait_until_healthy()
+    delete_etcd_directories(cluster, range(3))
+    assert "every acknowledged change" in start_and_recover(cluster, NODES)
     assert read_file(cluster, "/file") == b"saved"

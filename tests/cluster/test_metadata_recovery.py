@@ -354,14 +354,17 @@ def test_etcd_directory_of_another_installation_is_refused(
     cluster.wait_until_healthy()
 
 
-def send_etcd_request(cluster, index, path, body=None):
+def send_etcd_request(cluster, index, path, body=None, host=None):
     """Returns None if member `index` does not answer, or refuses the request."""
     directory = cluster.directory / f"manager-{index}"
     context = ssl.create_default_context(cafile=directory / "etcd-authority.pem")
     context.load_cert_chain(directory / "etcd.pem", directory / "etcd.key")
     manager = tomllib.loads((cluster.directory / "cluster.toml").read_text())["manager"][index]
     connection = http.client.HTTPSConnection(
-        manager["host"], manager["port"] + ETCD_CLIENT_PORT_OFFSET, timeout=10, context=context
+        host or manager["host"],
+        manager["port"] + ETCD_CLIENT_PORT_OFFSET,
+        timeout=10,
+        context=context,
     )
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
         connection.request("POST", path, json.dumps(body or {}))

@@ -1,6 +1,8 @@
+#include <asio.hpp>
 #include <csignal>
 
 #include "manager/etcd/etcd_fixture.h"
+#include "manager/service/storage/keys.h"
 
 namespace seamfs {
 namespace {
@@ -39,6 +41,33 @@ TEST_F(EtcdStoreTest, ContinuesWhileAnyMemberIsPaused) {
     send_signal(index, SIGCONT);
     increment_counter();
   }
+}
+
+// Member 1 is replaced by a socket that never answers, so each request to it is a new connection.
+TEST_F(EtcdStoreTest, ReadAfterAStalledHeadSkipsASilentMember) {
+  asio::io_context context;
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  acceptor.non_blocking(true);
+  const auto count_requests = [&acceptor] {
+    size_t count = 0;
+    for (std::error_code error; acceptor.accept(error).is_open();) ++count;
+    return count;
+  };
+  EtcdOptions store_options = options[0];
+  store_options.members[1].client_address =
+      fmt::format("127.0.0.1:{}", acceptor.local_endpoint().port());
+  const Transaction poll{.reads = {{keys::kHead}}};
+  // A timeout of a healthy member also causes a request, and invalidates that attempt.
+  EXPECT_TRUE(wait_until([&] {
+    store = create_etcd_store(*transport, store_options).value();
+    count_requests();
+    const bool is_probed = wait_until([&] {
+      execute_transaction(poll);
+      return count_requests() > 0;
+    });
+    execute_transaction({.reads = {{"key"}, {keys::kHead}}});
+    return is_probed && count_requests() == 0;
+  }));
 }
 
 }  // namespace
