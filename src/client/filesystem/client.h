@@ -113,6 +113,8 @@ class Client {
   void look_up_for_open(InodeId parent, std::string name, Callback<wire::Inode> callback);
   // While no manager is in contact, it returns the last known inode of an open file or the root.
   void get_inode(InodeId inode, Callback<wire::Inode> callback);
+  // Makes get_inode() treat this directory like the root.
+  void set_mount_root(InodeId inode);
   // As get_inode(), but always asks the manager.
   void refresh_inode(InodeId inode, Callback<wire::Inode> callback);
   // True if the file is open, and the certificate is authorized only to read it.

@@ -80,6 +80,8 @@ void Client::get_inode(InodeId inode, Callback<wire::Inode> callback) {
   inode_reader_->read_inode(inode, wire::InodeLease::NAME, std::move(callback));
 }
 
+void Client::set_mount_root(InodeId inode) { inodes_.set_mount_root(inode); }
+
 void Client::refresh_inode(InodeId inode, Callback<wire::Inode> callback) {
   inode_reader_->fetch_inode(inode, wire::InodeLease::NAME, std::move(callback));
 }

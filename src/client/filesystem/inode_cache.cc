@@ -210,6 +210,11 @@ void InodeCache::unpin(InodeId inode) {
   evict_entries();
 }
 
+void InodeCache::set_mount_root(InodeId inode) {
+  mount_root_ = inode;
+  record_use(inode, entries_[inode]);
+}
+
 std::vector<InodeId> InodeCache::list_unconfirmed_files(size_t max_count) const {
   const std::set<InodeId>& files = is_valid() ? unleased_open_files_ : open_files_;
   const auto count = static_cast<ptrdiff_t>(std::min(max_count, files.size()));
@@ -280,8 +285,7 @@ void InodeCache::update_open_file_sets(InodeId inode, const Entry& entry) {
 void InodeCache::record_use(InodeId inode, Entry& entry) {
   if (entry.recency_list != nullptr) entry.recency_list->erase(entry.recency_position);
   entry.recency_list = nullptr;
-  // A mount needs the root directory to lower the size of an open file.
-  if (entry.is_pinned || inode == kRootInode) return;
+  if (entry.is_pinned || is_root(inode)) return;
   entry.recency_list = S_ISDIR(entry.inode.mode()) ? &recent_directories_ : &recent_files_;
   entry.recency_position = entry.recency_list->insert(entry.recency_list->end(), inode);
 }

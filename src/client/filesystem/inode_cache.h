@@ -57,6 +57,11 @@ class InodeCache {
   // The entry of an open file is not evicted.
   void pin(const wire::Inode& inode);
   void unpin(InodeId inode);
+  // Neither is that of a root: a mount needs its own to lower the size of an open file.
+  void set_mount_root(InodeId inode);
+  [[nodiscard]] bool is_root(InodeId inode) const {
+    return inode == kRootInode || inode == mount_root_;
+  }
   // Returns at most `max_count` open files that lack a usable lease of level NAME.
   [[nodiscard]] std::vector<InodeId> list_unconfirmed_files(size_t max_count) const;
   // Whether an open file has set-ID bits, or no lease that excludes them. Ignores the validity.
@@ -115,6 +120,7 @@ class InodeCache {
   // Least recently used first. A scan of many files evicts no directory.
   std::list<InodeId> recent_files_;
   std::list<InodeId> recent_directories_;
+  InodeId mount_root_ = kRootInode;
   uint64_t max_evicted_id_ = 0;  // A grant up to this ID may precede an evicted revoke.
   uint64_t last_data_lease_id_ = 0;
   TimePoint validity_end_ = TimePoint::min();

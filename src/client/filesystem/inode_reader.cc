@@ -47,7 +47,7 @@ void InodeReader::read_inode(InodeId inode, LeaseLevel level, Callback<wire::Ino
     return make_deferred(runtime_, std::move(callback))(*leased);
   }
   const wire::Inode* last_known = inodes_.find_last_known(inode);
-  if (last_known == nullptr || (inode != kRootInode && !handles_.is_open(inode))) {
+  if (last_known == nullptr || (!inodes_.is_root(inode) && !handles_.is_open(inode))) {
     return fetch_inode(inode, level, std::move(callback));
   }
   if (!inodes_.is_valid() && !overdue_inodes_.empty()) {

@@ -19,6 +19,7 @@ Status MountRoot::resolve_inode(BlockingClient& client) {
   }
   InodeId unresolved_inode = 0;
   inode_.compare_exchange_strong(unresolved_inode, directory->inode->id());
+  client.run_exclusive([this](Client& locked) { locked.set_mount_root(inode_); });
   return {};
 }
 

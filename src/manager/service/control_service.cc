@@ -432,6 +432,9 @@ void ControlService::extend_reply(const Request& request, wire::NamespaceReply& 
       *reply.mutable_lease() = grant_lease(
           request, *record,
           S_ISDIR(record->inode().mode()) ? call.directory_lease_level() : call.lease_level());
+    } else if (S_ISDIR(record->inode().mode())) {
+      // A mount needs the last known inode of its root while the managers are absent (P10).
+      *reply.mutable_lease() = grant_lease(request, *record, wire::InodeLease::NONE);
     }
   }
   if (!call.has_create() && !call.has_linked_inode() && !call.has_remove() && !call.has_rename())
