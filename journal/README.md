@@ -151,6 +151,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: certificates
 
+- [`seamfs authorize` gave other access than its arguments said](bugs/certificates/authorized-paths.md)
 - [A client named `server-room` counted as a server](bugs/certificates/client-named-like-a-server.md)
 - [A client changed the files of another installation](bugs/certificates/client-of-another-installation.md)
 - [A client stayed read-only after its certificate was restored](bugs/certificates/client-stays-read-only.md)
@@ -265,6 +266,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A refused read lock downgraded the caller's write lock](bugs/mount/refused-lock-downgrades.md)
 - [A refused lock kept a closed descriptor's lock](bugs/mount/refused-lock-keeps-a-closed-lock.md)
 - [An append failed with `ENOSPC` although bytes of it were saved](bugs/mount/retried-append-stored-twice.md)
+- [`fstat` waits for a manager in a mount of a subdirectory](bugs/mount/root-without-managers.md)
 - [`sendfile` reports the end of the file at lost bytes](bugs/mount/sendfile-after-an-accepted-loss.md)
 - [Splices returned zeros beside an append after another node's truncate](bugs/mount/short-page-read-beside-an-append.md)
 - [A zeroed tail, then SIGBUS, beside a local writer](bugs/mount/size-ahead-of-the-kernel.md)

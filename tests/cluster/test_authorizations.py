@@ -4,10 +4,19 @@ import errno
 import json
 import os
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import seamfs
-from local_cluster import LocalCluster, expect_errno, run_seamfs, wait_until
+from local_cluster import (
+    MANAGERS,
+    LocalCluster,
+    expect_errno,
+    pause_processes,
+    run_seamfs,
+    wait_until,
+)
 
 pytestmark = pytest.mark.loads_library
 
@@ -82,6 +91,52 @@ def test_mount_starts_at_a_subdirectory(team):
         arguments = ("mount", team.client_file, root / "renamed", "-o", f"subdirectory={path}")
         result = run_seamfs(*arguments, check=False)
         assert result.returncode != 0 and message in result.stderr
+
+
+def test_fstat_sees_a_truncate_without_managers(team, private_cluster):
+    """The mount looks the file up in its root, whose attributes the certificate may not read."""
+    unrestricted_mount = private_cluster.mount()
+    os.setxattr(unrestricted_mount, "user.hidden", b"value")
+    team.directory = team.directory / "team"  # For mount points that are not in use.
+    whole_mount, subdirectory = team.mount(), team.mount("-o", "subdirectory=/teams/own")
+    with (
+        (whole_mount / "teams/own/file").open("ab") as first,
+        (subdirectory / "file").open("ab") as second,
+        ThreadPoolExecutor() as pool,
+    ):
+        os.truncate(unrestricted_mount / "teams/own/file", 2)
+        with pause_processes([private_cluster.get_process_id(node) for node in MANAGERS]):
+            time.sleep(3.5)  # Exceeds the validity of inode leases.
+            for file in (first, second):
+                assert pool.submit(os.fstat, file.fileno()).result(30).st_size == 2
+
+
+def test_command_refuses_paths_that_would_give_other_access(team):
+    own = team.mount() / "teams/own"
+    (own / "archive").mkdir()
+    (own / "line").symlink_to("..")
+    listing = authorize(team, "--list").stdout
+    for path, message in (
+        ("/teams/own/line/other", "symbolic link"),
+        ("/teams/own/line/.", "symbolic link"),
+        ("/teams/own/archive", "cannot be read-only"),
+        ("/teams/own", "cannot be read-only"),
+    ):
+        result = authorize(team, "team", "--write", "/teams/own", "--read", path, check=False)
+        assert result.returncode != 0 and message in result.stderr
+    assert authorize(team, "--list").stdout == listing
+    authorize(team, "team", "--read", "/teams", "--write", "/teams/own")
+
+
+def test_restore_of_a_removed_tree_names_its_remedy(team, private_cluster):
+    own = private_cluster.mount() / "teams/own"
+    (own / "file").unlink()
+    own.rmdir()
+    restore = ("trash", "restore", team.admin_file, "/teams/own")
+    assert "repeat `seamfs authorize`" in run_seamfs(*restore, check=False).stderr
+    authorize(team, "team", "--write", "/teams/own")
+    run_seamfs(*restore)
+    assert (own / "file").read_bytes() == STRIPE
 
 
 def test_changes_reach_a_running_client(team):

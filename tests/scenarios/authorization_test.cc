@@ -246,6 +246,23 @@ TEST_F(AuthorizationTest, PrimariesRequireTheTokenOfTheFile) {
   }
 }
 
+TEST_F(AuthorizationTest, PrimariesCheckLookupsSizesGrantsAndAppendLocks) {
+  const GroupId group = cluster.get_layout(other_file).get_group(0);
+  const std::string size = fmt::format("size {{ groups: {} lease_epochs: {} }}", group,
+                                       cluster.get_map().groups.at(group).lease_epoch());
+  const std::string lookup = "lookup { id_offsets: 0 offsets: 0 lengths: 10 }";
+  for (const std::string& body : {size, lookup}) {
+    EXPECT_EQ(get_server_error(other_file, body), EACCES) << body;
+  }
+  const std::string append_lock =
+      fmt::format("lock {{ lock {{ inode: {} kind: APPEND mode: EXCLUSIVE range {{ end: 1 }} }} }}",
+                  shared_file.id());
+  const std::string grant = "space_grant { range { end: 10 } byte_count: 10 }";
+  for (const std::string& body : {append_lock, grant}) {
+    EXPECT_EQ(get_server_error(get_team_inode(shared_file), body), EACCES) << body;
+  }
+}
+
 TEST_F(AuthorizationTest, ReaderReadsStripesAndChangesNoByte) {
   ScriptedFile file(cluster, kTeam, shared_file);
   ASSERT_OK(verify_range(file, kLargeRange));
@@ -386,6 +403,38 @@ TEST_F(AuthorizationTest, WithdrawalInvalidatesTokensAndEndsSessions) {
   EXPECT_EQ(get_error_code(file.read(kSmallRange)), EIO);
   expect_restriction();
   EXPECT_EQ(get_server_error(old_inode), EACCES);
+}
+
+TEST_F(AuthorizationTest, WithdrawalFailsTheSyncOfUnsavedWrites) {
+  ScriptedFile file(cluster, kTeam, own_file);
+  ASSERT_OK(write_range(file, kSmallRange, 2));
+  const HoldId hold = cluster.get_fabric().hold_messages(
+      [](const MessageView& message) { return message.header.has_client_batch(); });
+  ASSERT_OK(authorize({}, {own}));
+  cluster.run_for(100ms);
+  cluster.get_fabric().release_messages(hold);
+  EXPECT_EQ(get_error_code(file.sync()), EIO);
+  EXPECT_EQ(get_error_code(file.close()), EIO);
+  ScriptedFile reopened_file(cluster, kTeam, own_file);
+  ASSERT_OK(verify_range(reopened_file, kSmallRange));
+}
+
+TEST_F(AuthorizationTest, ServerWithTheOldKeyDelaysCallsAndFailsNone) {
+  for (size_t index = 0; index < cluster.get_server_count(); ++index) {
+    ASSERT_OK(authorize({own}, {shared}));
+    const HoldId hold = cluster.get_fabric().hold_messages([index](const MessageView& message) {
+      return message.header.has_manager_response() && message.destination == get_server_name(index);
+    });
+    ASSERT_OK(authorize({own}));
+    connect_team();
+    ScriptedFile file(cluster, kTeam, own_file);
+    const auto read = file.start_read(kLargeRange);
+    cluster.run_for(500ms);
+    cluster.get_fabric().release_messages(hold);
+    const auto bytes = read.wait_for_result();
+    ASSERT_OK(bytes);
+    EXPECT_TRUE(*bytes == make_bytes(kLargeRange));
+  }
 }
 
 TEST_F(AuthorizationTest, ExtensionAndRemovalKeepSessionsAndUnsavedWrites) {

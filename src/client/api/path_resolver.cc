@@ -41,7 +41,7 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
 
   ResolvedPath resolved{.parent = *root};
   std::string rest(path);
-  for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount;) {
+  while (resolved.symlink_count <= kMaxSymlinkCount) {
     const std::string name = pop_component(rest);
     const bool is_last = rest.find_first_not_of('/') == std::string::npos;
     resolved.name = name == "." || name == ".." ? "" : name;
@@ -56,7 +56,7 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
     SEAMFS_RETURN_IF_ERROR(inode);
 
     if (S_ISLNK(inode->mode()) && (!is_last || final_symlink == FinalSymlink::kFollow)) {
-      ++symlink_count;
+      ++resolved.symlink_count;
       rest.insert(0, inode->symlink_target());
       if (rest.starts_with('/')) resolved.parent = *root;
     } else if (!rest.empty() && !S_ISDIR(inode->mode())) {

@@ -13,6 +13,7 @@ struct ResolvedPath {
   std::string name;                  // Empty if the path is the root or ends in "." or "..".
   std::optional<wire::Inode> inode;  // Absent if only the last component does not exist.
   bool has_trailing_slash = false;
+  int symlink_count = 0;  // Those that were followed.
 };
 
 // Walks `path` from the root and checks search permissions. An absolute symbolic link also starts

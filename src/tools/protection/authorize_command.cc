@@ -70,9 +70,13 @@ Status print_authorizations(BlockingClient& client, const Arguments& arguments) 
 Status add_directories(BlockingClient& client, const std::vector<std::string>& paths,
                        wire::Access access, Authorization& authorization) {
   for (const std::string& path : paths) {
-    // The holder of a certificate could otherwise redirect a path within its own directories.
     const auto resolved = resolve_existing_path(client, path, FinalSymlink::kKeep);
     SEAMFS_RETURN_IF_ERROR(resolved);
+    // The holder of a certificate could otherwise redirect a path within its own directories.
+    if (resolved->symlink_count != 0) {
+      return make_error(ELOOP, "{} passes through a symbolic link; give the directory's own path",
+                        quote_bytes(path));
+    }
     Authorization::Directory& directory = *authorization.add_directories();
     directory.set_inode(resolved->inode->id());
     directory.set_access(access);

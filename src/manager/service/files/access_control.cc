@@ -148,6 +148,12 @@ Status AccessControl::check_boundaries(const NamespaceRequest& call) {
       old_access = std::min(old_access, get_chain_access(authorization, chain));
     }
     const wire::Access new_access = get_chain_access(authorization, *new_chain);
+    if (new_access < old_access && call.has_restored_id()) {
+      return make_error(EXDEV,
+                        "a certificate would lose access to inode={} in directory={}; restore it "
+                        "to an authorized directory, or first repeat `seamfs authorize`",
+                        *inode, new_directory);
+    }
     // A further name would not give the access that its directory suggests.
     if (new_access < old_access || (call.has_linked_inode() && new_access != old_access)) {
       return make_error(EXDEV,

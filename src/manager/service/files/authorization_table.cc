@@ -31,6 +31,7 @@ Result<wire::NamespaceReply> AuthorizationTable::set_authorization(
   }
   const auto description = describe_directories(requested);
   SEAMFS_RETURN_IF_ERROR(description);
+  SEAMFS_RETURN_IF_ERROR(check_read_directories(requested));
   const auto is_withdrawal = withdraws_access(requested);
   SEAMFS_RETURN_IF_ERROR(is_withdrawal);
 
@@ -67,6 +68,19 @@ Result<std::string> AuthorizationTable::describe_directories(
     description += fmt::format(" {}={}", is_writable ? "write" : "read", *path);
   }
   return description;
+}
+
+Status AuthorizationTable::check_read_directories(const wire::Authorization& authorization) {
+  for (const wire::Authorization::Directory& directory : authorization.directories()) {
+    const auto chain = resolver_.find_chain(directory.inode());
+    SEAMFS_RETURN_IF_ERROR(chain);
+    if (get_chain_access(authorization, *chain) == directory.access()) continue;
+    const auto path = find_path(directory.inode());
+    SEAMFS_RETURN_IF_ERROR(path);
+    return make_error(EINVAL, "{} cannot be read-only, because it is in a writable directory tree",
+                      quote_bytes(*path));
+  }
+  return {};
 }
 
 Result<bool> AuthorizationTable::withdraws_access(const wire::Authorization& requested) {

@@ -22,6 +22,8 @@ class AuthorizationTable {
  private:
   // Returns the directories for the audit log. Fails unless all are valid.
   Result<std::string> describe_directories(const wire::Authorization& authorization);
+  // Fails with EINVAL for one in a writable tree, where the higher access would apply.
+  Status check_read_directories(const wire::Authorization& authorization);
   Result<bool> withdraws_access(const wire::Authorization& requested);
   Result<std::string> find_path(InodeId directory);
 
