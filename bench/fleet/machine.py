@@ -135,7 +135,7 @@ class Machine:
         with open(self.options.output / f"{self.options.name}.status", "w", buffering=1) as output:
             while time.time() < self.options.end_time:
                 status = self.query_cluster("status")
-                status["down_servers"] = [
+                status["down_or_demoted_servers"] = [
                     server["id"] for server in status.pop("servers", []) if server["state"] != "up"
                 ]
                 status.pop("group_servers", None)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots the saved and the repaired bytes of a survey on separate machines. Needs matplotlib.
+"""Plots the saved and the rebuilt bytes of a survey on separate machines. Needs matplotlib.
 
 DIRECTORY is that of report.py.
 """
@@ -52,7 +52,7 @@ def main() -> None:
     figure, axes = plt.subplots(figsize=(8, 3), layout="constrained")
     axes.stairs(saved_rates, label="Saved by the writers")
     edges = [index * SAMPLE_SECONDS for index in range(len(repair_rates) + 1)]
-    axes.stairs(repair_rates, edges, label="Rebuilt by repair")
+    axes.stairs(repair_rates, edges, label="Rebuilt or moved by the servers")
     kill_times = [
         float(file.read_text()) for file in options.directory.glob(f"*/{options.name}.killed")
     ]

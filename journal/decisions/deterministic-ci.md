@@ -104,3 +104,7 @@ after 20 minutes, and a pytest test after 4, or 10 under a sanitizer. A sanitize
 
 `cluster/test_mount_differential.py` drives mounts through every call that moves bytes or reports a size,
 and compares them with a model. CI runs seed 1, and `SEAMFS_SEEDS=1..50` selects others.
+
+## The tests on 2 cores
+
+`scripts/test.sh` passed in a fresh clone of cb35149c on two cores of a busy machine, in 72 minutes with a warm compiler cache: 1,958 C++ tests, and 968 Python tests with five expected failures.

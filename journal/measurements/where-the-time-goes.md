@@ -169,3 +169,70 @@ Questions that need the full size, because 2 TB need 120 of these servers and 17
 1. Does the paced survey keep 6 GB/s, an fsync of 2 s and a read delay of 3 s until the servers are 85% full, with two servers of one group killed? Does repair end in time?
 2. Does the file verify after a kill of every process?
 3. Do 1,000 writers with 100 readers save 17 GB/s for a minute, and do 2,000 writers keep 0.9 of that?
+
+The program was 84bbcd72 without 6550ee42 and 10d0d42d, which change the mount and the handling of an invalid reply. 3 managers, 120 servers, 64 writer machines and 40 reader machines,
+or 64 for the peak. One run each. The servers' raw rate was 28.9 GB/s in all, against 39.1 in the runs above, so the rates do not compare with those.
+
+```sh
+machine() { bench/fleet/machine.py --hosts $HOSTS --index $INDEX --servers 120 --writer-machines 64 --programs programs --directory /var/tmp/s --output results "$@"; }
+machine network; machine start
+machine survey --name brief --start-time $T --kill-time $((T + 160)) --end-time $((T + 440)) --interface $INTERFACE --survey-options "--bytes 2TB --rate 6.2GB --timeout 200"
+machine kill; machine start  # Except on the two killed servers.
+machine verify --name brief --readers 100 --survey-options "--bytes 2TB --threads 16"
+```
+
+### The brief
+
+The primary and a backup of one group were killed at the same instant, after 160 s.
+
+| | Writers | Servers | Readers |
+|---|---|---|---|
+| Raw rate in all, GB/s | 35.7, sending | 28.9, with both directions busy | 8.7, receiving |
+| Least time, s | 70; **323** at the pace | 87 | 230; 370 on the slowest machine, when it was measured |
+| Half of the machines, 90% and the last had finished, s | 325, 326, **333** | | 326, 332, **346** |
+| Median machine up to 326 s, % of the time: computing (SeamFS alone) | 20 (9) | 46 (21) | 38 (9) |
+| Its CPU was stolen (ninth decile) | 3 (9) | 4 (13) | 4 (19) |
+| Sending, receiving, as % of its raw rate | 22, 0 | 24, 30 | 0, 75 |
+| On disk | 0 | 19 | 0 |
+| Waiting | 63 in fsync: 38 for the stripe and 25 for commits. The rest for the pace | For requests | For the writers |
+| Why the last was last | A slower machine: 16% stolen, stripes in 39 ms against 33 | | A slower machine: 23% stolen, with a raw rate of 193 MB/s for the 155 that it needed |
+
+| Single requests, ms | p50 | p99 | Longest |
+|---|---|---|---|
+| `pwrite` | 0.011 | 0.1 | 116 |
+| fsync | 55 | 164 | **1,527** |
+| Stripe | 34 | 92 | 1,242 |
+| Commit, 1.91 for each fsync | 13 | 84 | 1,443 |
+| Lookup | 51 | 128 | 1,745 |
+| Fragment read | 10 | 67 | 1,611 |
+| Write to read | 128 | **16,911** | 30,590 |
+
+- The job took 1.07 times its paced duration, and 1.5 times the limit of the readers' links.
+- **The rate missed 6 GB/s once.** Of the first 32 intervals of 10 s, 31 saved 6.1 to 6.5 GB/s and one 5.9. The worst sliding window saved 5.84, from 266 s, during the repair and on disks that were three quarters full.
+  The eight seconds around the kill saved 6.0 to 6.6. The pace left a margin of only 3%.
+- **The read delay missed.** A reader must receive 155 MB/s, and the machines' raw rates were 135 to 287. The p99 was 0.26 to 0.6 s on 29 readers, 1.3 s on one, and 6 to 30 s on ten.
+  Nine of those ten had 15 to 28% of their CPU stolen, and none of the other thirty had more than 10%. Everything else on such a machine, including its tunnel, takes three times the CPU that the reader does, so a cheaper reader would help little.
+- Repair began after the timeout of 60 s, and status showed full redundancy at 351 s, **18 s after the last writer**. It wrote about 20 GB, at 100 to 165 MB/s beside the survey and up to 700 after it.
+  A 26th of the free link capacity is 810 MB/s, and [40 servers](repair-on-machines.md) had reached 240, so the rate does not grow with the cluster. Here the survey also had readers. The bottleneck at this size is not measured.
+- The servers rebuilt or moved another 9 GB between 178 and 220 s, before the timeout. Status counted none of it as repair, so it was probably balancing.
+- The running servers ended with 22.2 to 22.9 GB each, 87 to 89% full, which is 1.34 bytes for each byte. There were 31 demotions, and no running server was marked down.
+- Every process was then killed. The 118 servers restarted, 100 readers verified all 2 TB in 137 s, and `holes` found 42,546,000 complete records in 7 s beside them and in 9 s afterwards.
+
+### The peak
+
+| 100 readers, 62 s | 1,000 writers | 2,000 writers |
+|---|---|---|
+| Saved GB/s; worst 10 s | **13.0**; 12.4 | **13.4**; 12.4 |
+| Limit: the readers' links; the servers' links | 15.4; 23.1 | The same |
+| Median reader, server and writer machine: % of the raw rate | **82**, 61, 49 | **85**, 67, 52 |
+| Median server: computing (SeamFS alone), stolen, on disk, % | 62 (25), 5, 34 | 64 (27), 4, 33 |
+| fsync p50, p99, longest, ms | 103, 285, **3,147** | 172, 738, **8,532** |
+| Stripe p50, commit p50, ms | 60, 34 | 105, 51 |
+| Write to read p50, p99, s | 1.4, 21 | 3.0, 25 |
+| Until every writer had connected and written, s | 1.8 | 4.0 |
+| Half of the reader machines, 90% and the last had finished, s | 63, 71, 87 | 66, 77; two were stopped unfinished |
+
+17 GB/s are above what these readers' links carry, and the busiest links carry more than the alternative aim of 0.7. The writers do not wait for the readers, though, so their own limit is the servers:
+those received 0.6 of their raw rate and sent 0.5, and a stripe waits for the slower ones among them, whose links were at 0.8 to 0.9. The cause of the longest fsyncs is not traced; their time was in the commit.
+
+**Status raised a false alarm in all three runs.** Without any fault it counted up to 119,000 stripes that "await repair", although the servers had not rebuilt a byte.
