@@ -460,6 +460,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A client could replace the saved records of its own session in a write-once file](bugs/stripes/conflicting-fragment.md)
 - [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
 - [A dead writer's stripe stayed one fragment short](bugs/stripes/duplicate-blocks-a-completion.md)
+- [Status counted stripes with a duplicate as lacking a fragment](bugs/stripes/duplicates-counted-as-missing.md)
 - [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
 - [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)

@@ -45,6 +45,8 @@ seamfs_add_rule_test(repair.fastest_holders scenario_test
                      RepairLinkTest.SlowHolderIsLeftOutOfTheChains)
 seamfs_add_rule_test(repair.file_digests scenario_test
                      RepairCostTest.RestartListsNoFragmentOfACompleteFile)
+seamfs_add_rule_test(repair.reported_indexes scenario_test
+                     UnevenFleetTest.BacklogOfDuplicatesIsNotReportedAsMissingFragments)
 seamfs_add_rule_test(repair.rising_share scenario_test
                      RepairLinkTest.StripesThatLackTwoFragmentsTakeMoreFromASaturatingSurvey)
 seamfs_add_rule_test(scrub.signatures scenario_test

@@ -2,6 +2,7 @@
 
 #include "scenarios/small_disks.h"
 #include "simulation/cluster/cluster_operator.h"
+#include "simulation/runner/stripe_checker.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -27,6 +28,7 @@ class FleetScenario {
 
   // Stops the server for 20 to 220 ms and lets it run for 40 to 100 ms, in turn.
   void start_stalls(size_t server) {
+    if (!allows_stalls) return;
     Random& random = cluster.get_random();
     const Duration stop_time = random.draw_duration(20ms, 220ms);
     cluster.get_server_node(server).pause();
@@ -78,6 +80,7 @@ class FleetScenario {
 
   SimulatedCluster cluster;
   std::vector<TargetId> other_servers;
+  bool allows_stalls = true;
 
  private:
   struct Writer {
@@ -112,6 +115,43 @@ TEST(UnevenFleetTest, StallingServersTakeTheirShareAndDelayFewSyncs) {
              p99_ms, scenario.measure_spread());
   EXPECT_LT(scenario.measure_spread(), 0.2);
   EXPECT_LE(p99_ms, 160);
+}
+
+TEST(UnevenFleetTest, BacklogOfDuplicatesIsNotReportedAsMissingFragments) {
+  FleetScenario scenario(20);
+  SimulatedCluster& cluster = scenario.cluster;
+  // A hold of a connection to the coordinator would also delay the reports of fragments.
+  const std::string coordinator =
+      get_server_name(cluster.get_map().stripe_sets.begin()->second.coordinator());
+  cluster.get_fabric().hold_messages([coordinator](const MessageView& message) {
+    return message.destination != coordinator &&
+           std::ranges::any_of(message.header.fragment_requests().requests(),
+                               &wire::FragmentRequest::has_delete_duplicate);
+  });
+  for (size_t index = 0; index < 4; ++index) scenario.start_stalls(scenario.other_servers[index]);
+  scenario.save_batches(200, 190ms);
+  scenario.allows_stalls = false;  // read_stored_stripes() omits a paused server.
+  cluster.run_for(6s);
+  size_t duplicate_count = 0;
+  size_t incomplete_count = 0;
+  for (const auto& [address, fragments] : read_stored_stripes(cluster)) {
+    std::set<uint32_t> indexes;
+    for (const StoredFragment& fragment : fragments) indexes.insert(fragment.shape.index);
+    if (indexes.size() < fragments.front().shape.get_width()) {
+      ++incomplete_count;
+    } else if (indexes.size() < fragments.size()) {
+      ++duplicate_count;
+    }
+  }
+  const wire::ClusterStatus status = ClusterOperator(cluster).get_status();
+  uint64_t reported_count = 0;
+  for (const wire::DegradedStripeSet& set : status.degraded_stripe_sets()) {
+    reported_count += set.progress().incomplete_count();
+  }
+  fmt::print("duplicate_count={} incomplete_count={} reported_count={}\n", duplicate_count,
+             incomplete_count, reported_count);
+  EXPECT_GT(duplicate_count, 10);
+  EXPECT_LE(reported_count, incomplete_count);
 }
 
 TEST(UnevenFleetTest, SlowDiskOrLinkDelaysNoSyncByHalfASecond) {

@@ -28,6 +28,24 @@ TEST(RepairScanTest, UsesNoDigestsWhileTwoFragmentsMayShareAFailureDomain) {
   EXPECT_TRUE(run_pass({}));
 }
 
+TEST(RepairScanTest, ReportsAnErrorOnlyForAStripeThatNeedsRepair) {
+  const auto get_last_error = [](const ListedStripe& stripe) {
+    MemberTable members;
+    members.epoch = 2;
+    for (TargetId target = 0; target < 6; ++target) members.running_members[target] = {target};
+    RepairScan scan;
+    TimePoint now;
+    scan.handle_member_change(members, now);
+    now += std::chrono::seconds(10);
+    EXPECT_TRUE(scan.select_range(members, now));
+    scan.add_page({{stripe}, {1, 1}}, members, now);
+    scan.record_result(scan.take_stripe(now).value(), make_error(EAGAIN, "retry"), now);
+    return scan.get_progress().last_error();
+  };
+  EXPECT_EQ(get_last_error({{}, 1, 2, 2, {{0, 0}, {1, 1}, {2, 2}}}), "retry");
+  EXPECT_EQ(get_last_error({{}, 1, 2, 2, {{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 3}}}), "");
+}
+
 class FullPassTest : public testing::Test {
  protected:
   FullPassTest() {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "shared/common/test_hooks.h"
+
 namespace seamfs::fragments {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 10s;
 constexpr int kRetryAgeDivisor = 8;
 constexpr size_t kMaxCandidateCount = size_t{1} << 18;
+// For settled stripes. A duplicate that is reported later counts as incomplete until its task ends.
+constexpr Duration kHistoryRetentionTime = 60s;
+constexpr size_t kMaxSettledHistoryCount = size_t{1} << 16;
 
 }  // namespace
 
@@ -32,6 +37,7 @@ Result<wire::RecentReceipt> CompletionScan::add_report(
   if (arrivals_.size() + queue_.size() >= kMaxCandidateCount) {
     return make_error(EAGAIN, "set={} has {} unsettled stripes", set_, kMaxCandidateCount);
   }
+  expire_histories(now);
   ++report_index_;
   wire::FragmentShape encoded_shape;
   for (int index = 0; index < count; ++index) {
@@ -60,18 +66,53 @@ void CompletionScan::add_fragment(StripeKey key, stripe::FragmentShape shape, Ti
     ++unsettled_reports_.try_emplace(report_index_, UnsettledReport{now})
           .first->second.stripe_count;
   }
+  update_history(key, shape, is_new);
   Match& match = entry->second;
   match.has_duplicate |= (match.indexes >> shape.index & 1) != 0;
   match.indexes |= 1U << shape.index;
   if (std::cmp_less(std::popcount(match.indexes), shape.get_width()) || match.has_duplicate) return;
-  settle_stripe(match.report_index);
+  settle_stripe(key, match.report_index, now);
   matches_.erase(entry);
 }
 
-void CompletionScan::settle_stripe(uint64_t report_index) {
-  if (--unsettled_reports_.at(report_index).stripe_count == 0) {
-    unsettled_reports_.erase(report_index);
+void CompletionScan::update_history(StripeKey key, stripe::FragmentShape shape,
+                                    bool is_new_candidate) {
+  History& history = histories_[key];
+  if (is_new_candidate) {
+    history.report_indexes.push_back(report_index_);
+    if (history.is_complete) ++unsettled_reports_.at(report_index_).complete_counts[key.first];
   }
+  history.indexes |= 1U << shape.index;
+  if (history.is_complete || std::cmp_less(std::popcount(history.indexes), shape.get_width()) ||
+      !SEAMFS_RULE("repair.reported_indexes")) {
+    return;
+  }
+  history.is_complete = true;
+  for (const uint64_t report_index : history.report_indexes) {
+    ++unsettled_reports_.at(report_index).complete_counts[key.first];
+  }
+}
+
+void CompletionScan::expire_histories(TimePoint now) {
+  for (; !history_expirations_.empty(); history_expirations_.pop_front()) {
+    const auto& [time, key] = history_expirations_.front();
+    if (now < time && history_expirations_.size() <= kMaxSettledHistoryCount) return;
+    const auto entry = histories_.find(key);
+    if (entry != histories_.end() && entry->second.report_indexes.empty()) histories_.erase(entry);
+  }
+}
+
+void CompletionScan::settle_stripe(StripeKey key, uint64_t report_index, TimePoint now) {
+  History& history = histories_.at(key);
+  history.report_indexes.erase(std::ranges::find(history.report_indexes, report_index));
+  if (history.report_indexes.empty()) {
+    history_expirations_.emplace_back(now + kHistoryRetentionTime, key);
+  }
+  UnsettledReport& report = unsettled_reports_.at(report_index);
+  if (history.is_complete && --report.complete_counts.at(key.first) == 0) {
+    report.complete_counts.erase(key.first);
+  }
+  if (--report.stripe_count == 0) unsettled_reports_.erase(report_index);
 }
 
 Duration CompletionScan::get_grace_time() const {
@@ -109,7 +150,7 @@ void CompletionScan::record_result(const StripeState& state,
   const Candidate candidate = running_candidates_.extract(result ? first : std::prev(end)).mapped();
   if (result) {
     if (result->is_unfinished()) unfinished_stripes_.push_back(candidate.key);
-    return settle_stripe(candidate.report_index);
+    return settle_stripe(candidate.key, candidate.report_index, now);
   }
   const Duration age = now - unsettled_reports_.at(candidate.report_index).time;
   queue_.emplace(now + std::clamp(age / kRetryAgeDivisor, kMinRetryDelay, kMaxRetryDelay),
@@ -122,11 +163,15 @@ void CompletionScan::handle_member_change(const MemberTable& /*members*/, TimePo
   }
 }
 
-uint64_t CompletionScan::count_overdue_stripes(TimePoint now) const {
+uint64_t CompletionScan::count_overdue_stripes(
+    TimePoint now, absl::FunctionRef<bool(InodeId)> is_immutable) const {
   uint64_t count = 0;
   for (const auto& [index, report] : unsettled_reports_) {
     if (now - report.time < get_grace_time() + kMaxTaskTime) break;
     count += report.stripe_count;
+    for (const auto& [inode, complete_count] : report.complete_counts) {
+      if (!is_immutable(inode)) count -= complete_count;
+    }
   }
   return count;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <map>
@@ -31,8 +33,10 @@ class CompletionScan final : public StripeScan {
                                          TimePoint now);
   // While fragments wait in long queues, writers get more time.
   void set_is_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
-  // Returns how many stripes a task should have settled by now.
-  [[nodiscard]] uint64_t count_overdue_stripes(TimePoint now) const;
+  // Returns how many stripes a task should have settled by now. One whose indexes were all reported
+  // lacks no fragment, and counts only if `is_immutable`, because a duplicate may conflict (M14).
+  [[nodiscard]] uint64_t count_overdue_stripes(TimePoint now,
+                                               absl::FunctionRef<bool(InodeId)> is_immutable) const;
   // Returns the incomplete stripes that were not acknowledged, and may be abandoned.
   std::vector<StripeKey> take_unfinished_stripes() {
     return std::exchange(unfinished_stripes_, {});
@@ -52,12 +56,21 @@ class CompletionScan final : public StripeScan {
   };
   struct UnsettledReport {
     TimePoint time;
-    uint64_t stripe_count = 0;  // Of the unsettled candidates that it began.
+    uint64_t stripe_count = 0;                    // Of the unsettled candidates that it began.
+    std::map<InodeId, uint64_t> complete_counts;  // Those of them whose History is complete.
+  };
+  // Of all candidates of a stripe. It affects only count_overdue_stripes().
+  struct History {
+    uint32_t indexes = 0;
+    bool is_complete = false;
+    absl::InlinedVector<uint64_t, 2> report_indexes;  // One for each unsettled candidate.
   };
 
   void add_fragment(StripeKey key, stripe::FragmentShape shape, TimePoint now);
   void queue_due_candidates(TimePoint now);
-  void settle_stripe(uint64_t report_index);
+  void update_history(StripeKey key, stripe::FragmentShape shape, bool is_new_candidate);
+  void expire_histories(TimePoint now);
+  void settle_stripe(StripeKey key, uint64_t report_index, TimePoint now);
   [[nodiscard]] Duration get_grace_time() const;
 
   const StripeSetId set_;
@@ -71,6 +84,9 @@ class CompletionScan final : public StripeScan {
   std::multimap<TimePoint, Candidate> queue_;  // By the time of their next task.
   std::multimap<StripeKey, Candidate> running_candidates_;
   std::vector<StripeKey> unfinished_stripes_;
+  // A history outlives its candidates, because a late duplicate begins another one.
+  absl::flat_hash_map<StripeKey, History> histories_;
+  std::deque<std::pair<TimePoint, StripeKey>> history_expirations_;
 };
 
 }  // namespace seamfs::fragments

@@ -161,7 +161,8 @@ void RepairScan::record_result(const StripeState& state,
     if (was_incomplete) ++pass_->undrainable_count;
     pass_->needs_repetition = true;
   } else if (!result) {
-    progress_.set_last_error(result.error().message);
+    // Deleting a duplicate is no repair, and routinely fails if a completion deletes it first.
+    if (was_incomplete) progress_.set_last_error(result.error().message);
     pass_->needs_repetition = true;
   } else if (result->awaits_absent_disk()) {
     pass_->awaits_absent_disk = pass_->needs_repetition = true;

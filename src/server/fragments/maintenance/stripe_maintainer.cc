@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "server/fragments/maintenance/conflict_resolution.h"
 #include "server/fragments/maintenance/stripe_task.h"
 #include "shared/cluster/stripe_set_share.h"
 #include "shared/common/test_hooks.h"
@@ -95,8 +96,11 @@ Result<wire::RecentReceipt> StripeMaintainer::handle_recent_report(
 
 // Both scans may count the same stripes.
 uint64_t StripeMaintainer::count_incomplete_stripes() const {
+  const auto is_immutable = [this](InodeId inode) {
+    return has_immutable_bytes(context_.map, inode);
+  };
   return std::max(repair_.get_progress().incomplete_count(),
-                  completion_.count_overdue_stripes(context_.runtime.get_time()));
+                  completion_.count_overdue_stripes(context_.runtime.get_time(), is_immutable));
 }
 
 void StripeMaintainer::collect_statistics(wire::TargetStatistics& statistics) const {
