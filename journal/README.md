@@ -136,6 +136,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [One machine with three replicas (0.1.0)](measurements/one-machine-replicas.md)
 - [The cost of a hot primary, and CPU time with spans](measurements/primary-cost.md)
 - [Each promise against recorded calls](measurements/promise-check.md)
+- [Release 0.4.0 on one machine](measurements/release-0.4.0.md)
 - [Repair on separate machines](measurements/repair-on-machines.md)
 - [The rate of stripe repair](measurements/repair-rate.md)
 - [Making 100,000 seeds pass in each mode](measurements/seed-sweeps.md)
