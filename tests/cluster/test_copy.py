@@ -1,6 +1,7 @@
 """`seamfs copy` and `seamfs verify`, with a cluster, a local directory and an S3 server."""
 
 import contextlib
+import filecmp
 import json
 import os
 import random
@@ -452,6 +453,20 @@ def test_interrupted_copy_that_was_overwritten_is_refused(source, destination, r
         expect_failure("pass --repair", "copy", *arguments)
     run_copy(*arguments, "--repair")
     assert_same_file(source, destination, restored)
+
+
+def test_interrupted_copy_whose_piece_became_a_hole_is_rewritten(tmp_path):
+    source_file, copy_file = tmp_path / "line", tmp_path / "copy"
+    source_file.write_bytes(b"record")
+    write_at(source_file, 2 * PIECE_SIZE, b"record")
+    run_copy(source_file, copy_file)
+    write_at(source_file, 3 * PIECE_SIZE, os.urandom(15 * MIB))
+    with start_copy(source_file, copy_file, "--bandwidth", "1MB"):
+        wait_until(lambda: copy_file.stat().st_size > 3 * PIECE_SIZE)
+    subprocess.run(["fallocate", "--punch-hole", "-l", str(PIECE_SIZE), copy_file], check=True)
+    run_copy(source_file, copy_file)
+    assert filecmp.cmp(source_file, copy_file, shallow=False)
+    run_seamfs("verify", copy_file)
 
 
 def test_restore_refuses_a_subdirectory_without_its_manifests(source, restored, tmp_path):

@@ -92,7 +92,10 @@ Result<std::vector<SegmentCopier::PieceTask>> SegmentCopier::list_tasks() {
     auto data = data_.list_data(range_, unit);
     SEAMFS_RETURN_IF_ERROR(data);
     stored_data = std::move(*data);
-    if (may_be_damaged_) insert_ranges(old_record_.contents.written, stored_data);
+    // Another program may have turned recorded bytes into a hole.
+    if (may_be_damaged_ || destination_.needs_verification()) {
+      insert_ranges(old_record_.contents.written, stored_data);
+    }
   }
   for (const RangeSet* ranges : {&old_record_.contents.written, &stored_data}) {
     for (const ByteRange range : ranges->list_ranges(removed)) {
