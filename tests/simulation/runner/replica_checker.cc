@@ -114,8 +114,8 @@ Status compare_unchanged_members(SimulatedCluster& cluster, const wire::Group& g
     const std::vector<Version> versions = list_member_versions(cluster, group);
     StripeAddresses group_stripes;
     Status status = compare_members(cluster, group, group_stripes);
-    if (status || count == kMaxComparisonCount ||
-        versions == list_member_versions(cluster, group)) {
+    if (status || !status.error().message.starts_with("replicas differ") ||
+        count == kMaxComparisonCount || versions == list_member_versions(cluster, group)) {
       stripes.merge(group_stripes);
       return status;
     }
