@@ -481,6 +481,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Tests of set-ID bits and moved directories failed after a stall](bugs/tests/mount-tests-depend-on-timeouts.md)
 - [The checker rejected a loss in a group that kept one of four members](bugs/tests/one-of-four-members-remains.md)
 - [Tests of the known issues, and smaller inefficiencies](bugs/tests/open-findings.md)
+- [A protobuf map on an arena crashed the servers under TSan](bugs/tests/protobuf-map-under-tsan.md)
 - [Recovery tests assumed prompt servers and one leading manager](bugs/tests/recovery-tests-assume-timely-nodes.md)
 - [The sanitized suites exhausted the memory together](bugs/tests/sanitized-suites-exhaust-memory.md)
 - [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)

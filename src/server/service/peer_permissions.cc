@@ -1,5 +1,7 @@
 #include "server/service/peer_permissions.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "server/service/request.h"
@@ -73,10 +75,13 @@ Status AccessVerifier::verify_request(const wire::Authorization& authorization,
 
 Status AccessVerifier::verify_report(const wire::Authorization& authorization,
                                      const wire::LeaseReport& report) {
+  absl::flat_hash_map<InodeId, uint64_t> tokens;
+  for (const wire::LeaseReport::AccessToken& entry : report.access_tokens()) {
+    uint64_t& token = tokens[entry.inode()];
+    if (!is_write_token(token)) token = entry.token();
+  }
   const auto verify_file = [&](InodeId inode, bool is_write) {
-    const auto token = report.access_tokens().find(inode);
-    return verify_token(authorization, inode,
-                        token != report.access_tokens().end() ? token->second : 0, is_write);
+    return verify_token(authorization, inode, tokens[inode], is_write);
   };
   for (const wire::Lease& lease : report.leases()) {
     SEAMFS_RETURN_IF_ERROR(verify_file(lease.inode(), lease.is_write()));

@@ -19,11 +19,17 @@ inline bool is_valid_token(const wire::Authorization& authorization, InodeId ino
   return token == sign_access(authorization, inode, is_write_token(token));
 }
 
-// Keeps a write token that `report` has for the file. Ignores the token 0.
+// Ignores the token 0, and a repetition of the last entry.
 inline void add_access_token(InodeId inode, uint64_t token, wire::LeaseReport& report) {
   if (token == 0) return;
-  uint64_t& reported_token = (*report.mutable_access_tokens())[inode];
-  if (!is_write_token(reported_token)) reported_token = token;
+  auto& entries = *report.mutable_access_tokens();
+  if (!entries.empty() && entries.rbegin()->inode() == inode &&
+      entries.rbegin()->token() == token) {
+    return;
+  }
+  wire::LeaseReport::AccessToken& entry = *entries.Add();
+  entry.set_inode(inode);
+  entry.set_token(token);
 }
 
 // Has the code EACCES.
