@@ -83,3 +83,5 @@ All reach 1/26. Six times the servers repair 5.7 times as fast.
 
 The five runs had 2 to 13 demotions in 100 s, and marked no running server down. The worst server always had about half of its CPU stolen.
 Status says Degraded while a server is demoted for a sustained delay, such as 83 ms against 17 on the others. That was left as it is.
+
+A holder's measured delay does not expire. After one stall it stays last among the sources until a chain needs it, which was found by reading and is not measured.
