@@ -90,3 +90,9 @@ The 1,500 seeds around each of the two untraced ones pass too.
 `--mode beyond --seed 2013672` fails on cb35149c with "the recovery needs --accept-loss", and is open. etcd turned old and both running servers of three crashed, 20 ms after they had seen two new revisions.
 Only server 1 had stored them, and the recovery ran without it. The revisions that it skipped therefore include the last one of server 1, whose return stopped the service.
 No wrong answer was seen. A fix has to distinguish such revisions from a history in which groups have served.
+
+## A stripe that was being deleted counted as incomplete
+
+`--faults writer_loss`, seed 132. The collector had rewritten a stripe, and three of its four deletions were durable when the check read the disks. The stopped server still had
+the old reference and a fragment, so the stripe looked referenced with 2 of 5 fragments. No byte was at risk. The check now takes references only from running servers, and
+no longer excuses a referenced stripe with one fragment or none. It passes 1,500 seeds, and 400 with racks, and still fails without S2 or S11.

@@ -135,9 +135,14 @@ class WriterLossRun {
     }
   }
 
-  // A stopped server's fragments count, because it may return.
+  // A stopped server's fragments count, because it may return. Its references do not, because the
+  // others may have replaced them and be deleting their stripes.
   Status check_completion() {
-    if (random_.draw_boolean(0.7)) cluster_.stop_server(draw_server(), StopMode::kPowerLoss);
+    std::optional<size_t> stopped_server;
+    if (random_.draw_boolean(0.7)) {
+      stopped_server = draw_server();
+      cluster_.stop_server(*stopped_server, StopMode::kPowerLoss);
+    }
     cluster_.run_for(kCompletionTimeout);
     StripeAddresses referenced_stripes;
     std::map<stripe::StripeAddress, std::pair<std::set<uint32_t>, uint32_t>> stripes;
@@ -145,7 +150,7 @@ class WriterLossRun {
       const StoredDisk disk =
           read_disk_image(cluster_.get_disk(target).get_image(), cluster_.get_options());
       for (const auto& [address, ranges] : disk.referenced_stripes | std::views::join) {
-        referenced_stripes.insert(address);
+        if (stopped_server != get_server_id(target)) referenced_stripes.insert(address);
       }
       for (const auto& [address, shape] : disk.fragments) {
         stripes[address].first.insert(shape.index);
@@ -154,8 +159,7 @@ class WriterLossRun {
     }
     for (const stripe::StripeAddress& address : referenced_stripes) {
       const auto& [indexes, width] = stripes[address];
-      // Of a collected stripe, the stopped server may keep a fragment and an abandoned reference.
-      if (indexes.size() == width || indexes.size() <= 1) continue;
+      if (!indexes.empty() && indexes.size() == width) continue;
       return make_violation("a stripe is incomplete after its writer's loss\n  stripe={}: {} of {}",
                             address.stripe, indexes.size(), width);
     }
