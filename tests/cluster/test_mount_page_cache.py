@@ -118,6 +118,7 @@ def test_fstat_sees_changed_attributes_at_once(paths):
         assert os.fstat(reader.fileno()).st_nlink == 0
 
 
+@pytest.mark.loads_library
 def test_file_with_a_writer_bypasses_the_cache(cluster, paths, unique_name):
     with seamfs.Client(cluster.client_file) as client, client.open(unique_name, "r+") as writer:
         writer.hint_writes(0, 100, RECORD_SIZE, 100)
@@ -129,6 +130,7 @@ def test_file_with_a_writer_bypasses_the_cache(cluster, paths, unique_name):
         assert client.get_statistics()["revokes"] == 0
 
 
+@pytest.mark.loads_library
 @pytest.mark.parametrize("was_sealed", [False, True], ids=["file_lease", "lifted_seal"])
 def test_read_sees_unsaved_growth_by_many_writers(cluster, paths, unique_name, was_sealed):
     """A size query has at most three writers flush."""
