@@ -484,6 +484,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A protobuf map on an arena crashed the servers under TSan](bugs/tests/protobuf-map-under-tsan.md)
 - [Recovery tests assumed prompt servers and one leading manager](bugs/tests/recovery-tests-assume-timely-nodes.md)
 - [The sanitized suites exhausted the memory together](bugs/tests/sanitized-suites-exhaust-memory.md)
+- [A test removed segments while their server audited them](bugs/tests/segments-removed-beside-an-audit.md)
 - [Two errors of the simulated operator](bugs/tests/simulated-operator-errors.md)
 - [The simulator: its model and what it found](bugs/tests/simulator-findings.md)
 - [A test's inline bytes became a stripe under load](bugs/tests/small-batch-became-a-stripe.md)

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from local_cluster import run_seamfs, wait_until
+from local_cluster import pause_processes, run_seamfs, wait_until
 from test_operations import KEPT_SURVEY, run_survey
 
 SERVERS = ("server-0", "server-1", "server-2")
@@ -38,8 +38,10 @@ def destroy_all_replicas(private_cluster):
     private_cluster.kill_nodes(*SERVERS)
     private_cluster.start()
     private_cluster.wait_until_healthy()
-    for server in SERVERS:
-        remove_segments(private_cluster, server)
+    # A server that notices the first removal would delete and repair segments during the others.
+    with pause_processes(list(map(private_cluster.get_process_id, SERVERS))):
+        for server in SERVERS:
+            remove_segments(private_cluster, server)
 
     def is_damage_reported():
         status = run_seamfs("status", private_cluster.client_file, check=False)
