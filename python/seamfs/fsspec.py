@@ -5,11 +5,13 @@ import datetime
 import errno
 import functools
 import glob
+import io
 import os
 import posixpath
 import shutil
 import stat
 import threading
+from collections.abc import Iterator
 from pathlib import PurePosixPath
 from typing import Any
 
@@ -22,18 +24,55 @@ from .file import File
 
 _DEFAULT_CLUSTER_FILE = "/etc/seamfs/client.toml"
 _COPY_BUFFER_BYTES = 4 << 20
+_LINE_BUFFER_BYTES = 64 << 10
+_ABSENCE_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
+_OUTAGE_ERRNOS = (
+    errno.ECONNREFUSED,
+    errno.ECONNRESET,
+    errno.EHOSTUNREACH,
+    errno.ENETUNREACH,
+    errno.EPIPE,
+    errno.ETIMEDOUT,
+)
 
 # Libraries create many file system objects, which must share a session and a cache.
 # The keys are the process ID, because a child cannot use what it inherits, and the options.
 _clients: dict[tuple[object, ...], Client] = {}
 _connect_locks: dict[tuple[object, ...], threading.Lock] = {}
+# A connection with each of these cluster files has succeeded, here or in a parent process.
+_verified_cluster_files: set[str] = set()
+
+
+class StorageError(Exception):
+    """A failure of cat() or ls() other than absence. `__cause__` is the OSError.
+
+    It is no OSError, because zarr and fsspec take those for missing chunks and empty directories.
+    """
+
+    def __init__(self, error_number: int | None, message: str) -> None:
+        super().__init__(error_number, message)
+        self.errno = error_number
+
+    def __str__(self) -> str:
+        return str(self.args[1])
+
+
+@contextlib.contextmanager
+def _convert_failures(path: object) -> Iterator[None]:
+    try:
+        yield
+    except _ABSENCE_ERRORS:
+        raise
+    except OSError as error:
+        raise StorageError(error.errno, f"cannot read {path!r}: {error}") from error
 
 
 class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """`seamfs://a/b` and `seamfs:///a/b` both name /a/b. Writes create missing parents.
 
     `cluster_file` defaults to $SEAMFS_CLUSTER_FILE, else to /etc/seamfs/client.toml. The other
-    options are those of Client.
+    options are those of Client. Without `connect_timeout`, a worker process waits through an
+    outage if its parent has connected.
     """
 
     protocol = "seamfs"
@@ -60,7 +99,12 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A dask worker uses the same cluster, whatever its environment and working directory."""
-        return functools.partial(type(self), self._cluster_file, **self._client_options), ()
+        constructor = functools.partial(type(self), self._cluster_file, **self._client_options)
+        return constructor, (), {"is_verified": self._cluster_file in _verified_cluster_files}
+
+    def __setstate__(self, state: dict[str, bool]) -> None:
+        if state["is_verified"]:
+            _verified_cluster_files.add(self._cluster_file)
 
     @property
     def client(self) -> Client:
@@ -68,12 +112,22 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
         key = (os.getpid(), self._cluster_file, *self._client_options.values())
         with _connect_locks.setdefault(key, threading.Lock()):
             if key not in _clients:
-                try:
-                    _clients[key] = Client(self._cluster_file, **self._client_options)
-                except OSError as error:
-                    # zarr takes FileNotFoundError for a missing chunk, and returns its fill value.
-                    raise ConnectionError(f"cannot connect to SeamFS: {error}") from error
+                _clients[key] = self._connect_client()
+                _verified_cluster_files.add(self._cluster_file)
             return _clients[key]
+
+    def _connect_client(self) -> Client:
+        waits_through_outage = (
+            self._cluster_file in _verified_cluster_files
+            and self._client_options["connect_timeout"] is None
+        )
+        while True:
+            try:
+                return Client(self._cluster_file, **self._client_options)
+            except OSError as error:  # An attempt during an outage lasts a second or more.
+                if not waits_through_outage or error.errno not in _OUTAGE_ERRNOS:
+                    # A missing cluster file must not count as a missing chunk.
+                    raise ConnectionError(f"cannot connect to SeamFS: {error}") from error
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -100,7 +154,10 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.UTC)
 
     def ls(self, path: str, detail: bool = False, **_: Any) -> list[Any]:
-        path = self._strip_protocol(path)
+        with _convert_failures(path):
+            return self._list_entries(self._strip_protocol(path), detail)
+
+    def _list_entries(self, path: str, detail: bool = False) -> list[Any]:
         try:
             modes = self.client._read_directory(path)
         except NotADirectoryError:
@@ -175,7 +232,7 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
         try:
             self.rm_file(path)
         except IsADirectoryError:
-            for entry_path in self.ls(path) if is_recursive else []:
+            for entry_path in self._list_entries(path) if is_recursive else []:
                 self._remove_entry(entry_path, is_recursive)
             self.rmdir(path)
 
@@ -213,7 +270,7 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if not paths:
                 raise FileNotFoundError(errno.ENOENT, "no path matches", sources)
         elif stringify_path(path1).endswith("/") and self.isdir(target):
-            paths = self.ls(sources)  # In fsspec, the slash selects a directory's entries.
+            paths = self._list_entries(sources)  # In fsspec, the slash selects the entries.
         else:
             paths = [sources]
         if len(paths) == 1 and not is_into_directory:
@@ -223,6 +280,25 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _is_pattern(self, path: str) -> bool:
         return glob.has_magic(path) and not self.exists(path)
+
+    def cat(
+        self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
+    ) -> Any:
+        """`on_error` applies only to absent files. zarr replaces omitted chunks with zeros."""
+        with _convert_failures(path):
+            results = super().cat(
+                path, recursive, "raise" if on_error == "raise" else "return", **options
+            )
+        if not isinstance(results, dict):
+            return results
+        for result_path, result in list(results.items()):
+            if isinstance(result, _ABSENCE_ERRORS):
+                if on_error != "return":
+                    del results[result_path]
+            elif isinstance(result, Exception):
+                with _convert_failures(result_path):
+                    raise result
+        return results
 
     def cat_file(
         self, path: str, start: int | None = None, end: int | None = None, **_: Any
@@ -268,6 +344,8 @@ class _Reader(AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, file_system: SeamFileSystem, path: str, cache_type: str) -> None:
         self._file = file_system._open_file(path, "r")
         self._cache_type = cache_type
+        self._line_buffer = io.BytesIO()
+        self._line_end = 0  # The offset in the file of the position of `_line_buffer`.
         self.details = {"name": path, "size": self._file.stat().st_size, "type": "file"}
         super().__init__(file_system, path, cache_type=cache_type)
 
@@ -276,6 +354,20 @@ class _Reader(AbstractBufferedFile):  # type: ignore[misc]
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._file.pread(max(min(end, self.size) - start, 0), start)
+
+    def readline(self) -> bytes:
+        """The base class reads a block of 5 MiB for each line."""
+        start = self.tell()
+        if start != self._line_end or self.closed:
+            self._line_buffer = io.BytesIO()
+        parts = [self._line_buffer.readline()]
+        self.seek(start + len(parts[0]))
+        while not parts[-1].endswith(b"\n") and (block := self.read(_LINE_BUFFER_BYTES)):
+            self._line_buffer = io.BytesIO(block)
+            parts.append(self._line_buffer.readline())
+        line = b"".join(parts)
+        self._line_end = self.seek(start + len(line))
+        return line
 
     def close(self) -> None:
         if hasattr(self, "fs"):  # The finalizer also runs if __init__() has failed.

@@ -9,6 +9,7 @@ import sys
 import fsspec
 import pytest
 from local_cluster import REPOSITORY, expect_errno
+from seamfs import File
 from seamfs.fsspec import SeamFileSystem
 
 pytestmark = pytest.mark.loads_library
@@ -148,3 +149,17 @@ def test_missing_cluster_file_is_not_a_missing_file(tmp_path):
     for function in (file_system.exists, file_system.cat_file):
         with pytest.raises(ConnectionError, match="absent.toml"):
             function("/file")
+
+
+def test_iteration_reads_no_block_for_each_line(file_system, root, monkeypatch):
+    lines = [b"shot %d\n" % index for index in range(100)] + [b"x" * (1 << 20)]
+    file_system.pipe(f"{root}/file", b"".join(lines))
+    lengths, pread = [], File.pread
+    monkeypatch.setattr(
+        File, "pread", lambda file, *range_: lengths.append(range_[0]) or pread(file, *range_)
+    )
+    with file_system.open(f"{root}/file") as file:
+        assert list(file) == lines
+        assert sum(lengths) < 2 << 20 and len(lengths) < 50
+        file.seek(0)
+        assert (file.readline(), file.read(2), file.readline()) == (lines[0], b"sh", lines[1][2:])
