@@ -36,8 +36,10 @@ Array = TypeVar("Array", bound=npt.NDArray[Any])
 
 # The longest that a waiting call stays in the library, where Ctrl-C cannot interrupt it.
 _WAIT_SLICE_SECONDS = 1.0
-# The longest that follow() holds back saved records while it waits for the rest of a batch.
-_FOLLOW_BATCH_SECONDS = 0.1
+# The longest that follow() keeps records that it has read ahead, which a truncate can outdate.
+_MAX_FOLLOW_AGE_SECONDS = 0.1
+# Begins the message of a timeout in which the servers have answered.
+_UNSAVED_RANGE_PREFIX = "range not saved"
 _READ_ALL_BYTES = 4 << 20
 _FOLLOW_BATCH_BYTES = 8 << 20
 _MAX_FOLLOW_BATCH_RECORDS = 1024
@@ -272,18 +274,23 @@ class File(io.RawIOBase):
         while batch := numbers[:batch_size]:
             offsets = header_size + np.array(batch) * record_size
             rows = np.empty((len(batch), record_size), np.uint8)
-            is_saved = self.gather_saved(offsets, rows, _FOLLOW_BATCH_SECONDS)
-            if not is_saved[0]:
-                if not self._wait_for_record(rows[0], offsets[0], timeout):
-                    if stop is None and self.stat().st_size <= offsets[0]:
-                        return
-                    message = f"the file is sealed, and record {batch[0]} is missing or incomplete"
-                    raise TimeoutError(errno.ETIMEDOUT, message)
-                is_saved[0] = True
+            # A row that is read before a wait can be older than the rows that precede it.
+            is_saved = self.gather_saved(offsets, rows, 0)
             saved_count = len(list(itertools.takewhile(bool, is_saved)))
-            yield from map(Record, batch[:saved_count], rows)
-            numbers = numbers[saved_count:]
-            batch_size = min(2 * saved_count, max_batch_size)
+            if saved_count == 0 and not self._wait_for_record(rows[0], offsets[0], timeout):
+                if stop is None and self.stat().st_size <= offsets[0]:
+                    return
+                message = f"the file is sealed, and record {batch[0]} is missing or incomplete"
+                raise TimeoutError(errno.ETIMEDOUT, message)
+            expiry_time = time.monotonic() + _MAX_FOLLOW_AGE_SECONDS
+            yielded_count = 0
+            for record in map(Record, batch[: max(saved_count, 1)], rows):
+                yield record
+                yielded_count += 1
+                if time.monotonic() >= expiry_time:
+                    break
+            numbers = numbers[yielded_count:]
+            batch_size = min(2 * yielded_count, max_batch_size)
 
     def _wait_for_record(self, row: npt.NDArray[Any], offset: int, timeout: float | None) -> bool:
         """As pread_wait(), but returns False if the file is sealed and lacks the record."""
@@ -294,12 +301,14 @@ class File(io.RawIOBase):
             try:
                 self.pread_wait(row, offset, wait_seconds)
                 return True
-            except TimeoutError:
-                if is_sealed:
-                    return False
-                # The record may be saved between that read and the seal, so another read follows.
-                is_sealed = Protection.SEALED in self.get_protection()
-                if not is_sealed and time.monotonic() >= deadline:
+            except TimeoutError as error:
+                if str(error.strerror).startswith(_UNSAVED_RANGE_PREFIX):
+                    if is_sealed:
+                        return False
+                    # The record may be saved between that read and the seal, so a read follows.
+                    if is_sealed := Protection.SEALED in self.get_protection():
+                        continue
+                if time.monotonic() >= deadline:
                     raise
 
     def get_survey_layout(self) -> SurveyLayout | None:

@@ -3,14 +3,14 @@
 #include <array>
 #include <cstring>
 
+#include "client/data/saved_read_errors.h"
+
 namespace seamfs {
 namespace {
 
 constexpr uint64_t kMaxPieceBytes = 4 * kMiB;
 constexpr uint64_t kMaxRoundBytes = 24 * kMiB;
 constexpr size_t kMaxRoundPieces = 4096;
-// A round that starts after the deadline still gets this long to return what is saved.
-constexpr Duration kMinRoundTimeout = std::chrono::seconds(1);
 
 // The part of a request that one Client call reads.
 struct Piece {
@@ -50,6 +50,7 @@ class BatchReader {
         run_round();
         if (!is_next_piece(request, piece)) return;
       }
+      if (has_missed_reply_) return fail_request(request, make_no_reply_error(piece).error());
       pieces_.push_back({.request = &request, .range = piece});
       round_bytes_ += piece.size();
     }
@@ -85,9 +86,9 @@ class BatchReader {
     for (Piece& piece : pieces_) finish_piece(piece);
     pieces_.clear();
     round_bytes_ = 0;
+    // A round with a timeout of 0 still returns what is saved.
     if (timeout_) {
-      const Duration remaining = *timeout_ - (std::chrono::steady_clock::now() - start_time);
-      timeout_ = std::max(remaining, std::min(*timeout_, kMinRoundTimeout));
+      timeout_ = std::max(*timeout_ - (std::chrono::steady_clock::now() - start_time), Duration{});
     }
   }
 
@@ -109,6 +110,7 @@ class BatchReader {
 
   void fail_request(seamfs_read_request& request, Error error) {
     request.result = -error.code;
+    has_missed_reply_ |= timeout_ && is_no_reply_error(error);
     status_ = std::unexpected(std::move(error));
   }
 
@@ -117,6 +119,8 @@ class BatchReader {
   std::optional<Duration> timeout_;
   std::vector<Piece> pieces_;
   uint64_t round_bytes_ = 0;
+  // The deadline has passed, and each further round could wait for the same server again.
+  bool has_missed_reply_ = false;
   Status status_;
 };
 
@@ -148,8 +152,7 @@ Status read_large_saved_ranges(BlockingClient& client, HandleId handle,
     const Duration remaining = deadline - std::chrono::steady_clock::now();
     if (remaining <= Duration{}) large_requests.clear();
     waiting_requests.insert(waiting_requests.end(), large_requests.begin(), large_requests.end());
-    run_pass(std::exchange(waiting_requests, {}),
-             std::max(remaining, std::min(timeout, kMinRoundTimeout)));
+    run_pass(std::exchange(waiting_requests, {}), std::max(remaining, Duration{}));
     std::erase_if(large_requests, [](const auto* request) { return request->result < 0; });
   }
   const bool has_failed =

@@ -80,7 +80,17 @@ int seamfs_get_protection(seamfs_client* client, const char* path) {
 
 int seamfs_get_file_protection(seamfs_file* file) {
   return run_c_call({file}, [&]() -> Result<int> {
-    const auto attributes = file->owner->client->call(&Client::get_file_attributes, file->handle);
+    BlockingClient& client = *file->owner->client;
+    // Fails for a handle of an ended session, and sends no request.
+    SEAMFS_RETURN_IF_ERROR(
+        client.call(&Client::read_when_saved, file->handle, ByteRange{}, Duration{}));
+    InodeId inode_id = 0;
+    client.run_exclusive([&](Client& owner) { inode_id = owner.get_handle_inode(file->handle); });
+    const auto inode = client.call(&Client::get_inode, inode_id);
+    SEAMFS_RETURN_IF_ERROR(inode);
+    if (!inode->is_sealed()) return get_protection_flags(*inode);
+    // The size query waits for the writes that a seal saves, and needs every server of the file.
+    const auto attributes = client.call(&Client::get_file_attributes, file->handle);
     SEAMFS_RETURN_IF_ERROR(attributes);
     return get_protection_flags(attributes->inode);
   });

@@ -1,5 +1,7 @@
 #include "client/data/saved_reads.h"
 
+#include "client/data/saved_read_errors.h"
+
 namespace seamfs::client {
 namespace {
 
@@ -11,15 +13,10 @@ constexpr Duration kTransferTimeout = std::chrono::seconds(30);
 // Leaves a quarter of the router's limit to the reads that wait for no writer.
 constexpr size_t kMaxWaitingCount = 24576;
 
-// Only a complete frame shows progress, and a large one takes long on a slow link.
+// A large reply takes long to read from a disk, or waits behind others on a slow link.
 Duration get_stall_timeout(uint64_t pending_bytes) {
   return std::min<Duration>(kMinStallTimeout + std::chrono::milliseconds(pending_bytes / kKiB),
                             kMaxStallTimeout);
-}
-
-Status make_timeout_error(ByteRange range) {
-  return make_error(ETIMEDOUT, "range not saved before the timeout: offset={} length={}",
-                    range.begin, range.size());
 }
 
 }  // namespace
@@ -101,7 +98,7 @@ void SavedReads::handle_reply(ReadId id, size_t index, Result<Reply> reply) {
   piece.request = 0;
   if (std::exchange(piece.is_waiting, false)) --waiting_count_;
   if (!reply && reply.error().code == ECANCELED) {
-    if (read.is_overdue) return finish_read(id, make_timeout_error(read.range));
+    if (read.is_overdue) return finish_read(id, make_unsaved_range_error(read.range));
     read.has_waited = true;
     queued_pieces_.insert({id, index});
   } else if (!reply) {
@@ -178,7 +175,7 @@ void SavedReads::check_read(ReadId id) {
     }
   } else if (now >= read.deadline + kTransferTimeout ||
              std::ranges::none_of(read.pieces, is_transferring)) {
-    return finish_read(id, make_timeout_error(read.range));
+    return finish_read(id, make_no_reply_error(read.range));
   }
   read.previous_check_time = now;
   schedule_check(id, read, now + get_stall_timeout(pending_bytes_));

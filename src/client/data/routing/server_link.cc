@@ -119,6 +119,7 @@ void ServerLink::request_relay(TargetId primary) {
 void ServerLink::check_liveness(int probe_delay) {
   if (take_receive_progress(network_, connection_)) {
     record_contact();
+    last_payload_time_ = runtime_.get_time();  // Only file data makes a frame take that long.
     // A callback may be queued behind that frame. An empty batch stops the server's timeout.
     send_batch();
     batch_.mutable_client_batch();
