@@ -180,6 +180,8 @@ void LeaseService::process_queue(InodeId inode, WaitQueues::Queue& queue) {
 void LeaseService::mark_overwritable_requests(const Request& granted,
                                               WaitQueues::Queue& queue) const {
   const ByteRange needed = get_needed(granted);
+  // No write can be ordered before an append or another write that requires a hole.
+  if (!granted.message.lease().is_whole_write() && SEAMFS_RULE("L1.overwritten")) return;
   // Under an earlier lease, the session may have cached bytes that are older than the requests.
   if (needed.empty() || granted.message.lease().is_shared() ||
       !table_.list_conflicts({.inode = granted.get_inode(), .is_write = true}, needed).empty()) {
