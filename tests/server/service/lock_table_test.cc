@@ -81,5 +81,26 @@ TEST(LockTableTest, MatchesByteModel) {
   }
 }
 
+// A scan of the file's locks for each one would make 10^11 comparisons, and exceed the timeout.
+TEST(LockTableTest, RestoresTheRecordLocksOfASurvey) {
+  constexpr uint64_t kWriterCount = 400;
+  constexpr uint64_t kRowCount = 1000;
+  LockTable table;
+  wire::FileLock lock;
+  lock.set_mode(wire::FileLock::EXCLUSIVE);
+  for (SessionId session = 0; session < kWriterCount; ++session) {
+    for (uint64_t row = 0; row < kRowCount; ++row) {
+      const uint64_t record = row * kWriterCount + session;
+      encode_range({record * 47008, (record + 1) * 47008}, lock.mutable_range());
+      ASSERT_TRUE(table.list_conflicting_sessions(session, lock).empty());
+      table.set(session, lock);
+    }
+  }
+  table.erase_session(1);
+  EXPECT_EQ(table.get_lock_count(0), kRowCount);
+  encode_range({0, UINT64_MAX}, lock.mutable_range());
+  EXPECT_EQ(table.list_conflicting_sessions(0, lock).size(), (kWriterCount - 2) * kRowCount);
+}
+
 }  // namespace
 }  // namespace seamfs::server

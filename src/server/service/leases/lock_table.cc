@@ -3,88 +3,135 @@
 #include "shared/protocol/conversions.h"
 
 namespace seamfs::server {
+namespace {
 
-bool LockTable::HeldLock::excludes(const wire::FileLock& other) const {
-  return lock.kind() == other.kind() && other.mode() != wire::FileLock::UNLOCKED &&
-         (lock.mode() == wire::FileLock::EXCLUSIVE || other.mode() == wire::FileLock::EXCLUSIVE) &&
-         decode_range(lock.range()).overlaps(decode_range(other.range()));
+// An IntervalIndex ends at the size limit of files, and a lock need not.
+ByteRange get_indexed_range(const wire::FileLock& lock) {
+  return {std::min(lock.range().begin(), kMaxFileBytes - 1),
+          std::min(lock.range().end(), kMaxFileBytes)};
+}
+
+}  // namespace
+
+LockTable::Key LockTable::make_key(SessionId session, const wire::FileLock& lock) {
+  return {session, lock.kind(), lock.owner(), lock.range().begin()};
+}
+
+void LockTable::FileLocks::insert(SessionId session, wire::FileLock lock) {
+  const Key key = make_key(session, lock);
+  const auto entry = locks.emplace(key, std::move(lock)).first;
+  indexes[{key.kind, entry->second.mode()}].insert(get_indexed_range(entry->second), key, entry);
+}
+
+LockTable::LockMap::const_iterator LockTable::FileLocks::erase(LockMap::const_iterator entry) {
+  const auto& [key, lock] = *entry;
+  indexes.at({key.kind, lock.mode()}).erase(get_indexed_range(lock), key);
+  return locks.erase(entry);
+}
+
+void LockTable::visit_excluding_locks(const wire::FileLock& lock, Visitor visitor) const {
+  const auto file = files_.find(lock.inode());
+  if (file == files_.end() || lock.mode() == wire::FileLock::UNLOCKED) return;
+  const auto visit = [&](LockMap::const_iterator held) {
+    return !decode_range(held->second.range()).overlaps(decode_range(lock.range())) ||
+           visitor(held->first, held->second);
+  };
+  for (const auto& [kind_and_mode, index] : file->second.indexes) {
+    const auto [kind, mode] = kind_and_mode;
+    if (kind == lock.kind() &&
+        (mode == wire::FileLock::EXCLUSIVE || lock.mode() == wire::FileLock::EXCLUSIVE) &&
+        !index.visit_while(get_indexed_range(lock), visit)) {
+      return;
+    }
+  }
 }
 
 const wire::FileLock* LockTable::find_conflict(SessionId session,
                                                const wire::FileLock& lock) const {
-  const auto file = files_.find(lock.inode());
-  if (file == files_.end()) return nullptr;
-  for (const HeldLock& held : file->second) {
-    if (!held.has_owner(session, lock) && held.excludes(lock)) return &held.lock;
-  }
-  return nullptr;
+  const wire::FileLock* conflict = nullptr;
+  visit_excluding_locks(lock, [&](const Key& key, const wire::FileLock& held) {
+    if (!key.has_same_owner(make_key(session, lock))) conflict = &held;
+    return conflict == nullptr;
+  });
+  return conflict;
 }
 
 std::vector<SessionId> LockTable::list_conflicting_sessions(SessionId session,
                                                             const wire::FileLock& lock) const {
   std::vector<SessionId> sessions;
-  const auto file = files_.find(lock.inode());
-  if (file == files_.end()) return sessions;
-  for (const HeldLock& held : file->second) {
-    if (held.session != session && held.excludes(lock)) sessions.push_back(held.session);
-  }
+  visit_excluding_locks(lock, [&](const Key& key, const wire::FileLock& /*held*/) {
+    if (key.session != session) sessions.push_back(key.session);
+    return true;
+  });
   return sessions;
+}
+
+LockTable::Change LockTable::plan_change(SessionId session, wire::FileLock lock,
+                                         bool keeps_exclusive) const {
+  const Key key = make_key(session, lock);
+  const ByteRange range = decode_range(lock.range());
+  ByteRange merged = range;
+  RangeSet kept;
+  Change change;
+  if (const auto file = files_.find(lock.inode()); file != files_.end()) {
+    const LockMap& locks = file->second.locks;
+    auto entry = locks.lower_bound(key);
+    if (entry != locks.begin() && std::prev(entry)->first.has_same_owner(key)) --entry;
+    for (; entry != locks.end() && entry->first.has_same_owner(key) &&
+           entry->first.begin <= range.end;
+         ++entry) {
+      const wire::FileLock& held = entry->second;
+      const ByteRange old = decode_range(held.range());
+      if (old.end < range.begin) continue;
+      if (held.mode() == lock.mode()) {
+        merged = {std::min(merged.begin, old.begin), std::max(merged.end, old.end)};
+      } else if (keeps_exclusive && held.mode() == wire::FileLock::EXCLUSIVE) {
+        kept.insert(old);
+        continue;
+      } else {
+        for (const ByteRange part : {ByteRange{old.begin, range.begin}, {range.end, old.end}}) {
+          if (part.empty()) continue;
+          encode_range(part, change.inserted_locks.emplace_back(held).mutable_range());
+        }
+      }
+      change.erased_locks.push_back(entry);
+    }
+  }
+  if (lock.mode() != wire::FileLock::UNLOCKED) {
+    for (const ByteRange part : kept.list_gaps(merged)) {
+      encode_range(part, lock.mutable_range());
+      change.inserted_locks.push_back(lock);
+    }
+  }
+  return change;
 }
 
 void LockTable::set(SessionId session, wire::FileLock lock, bool keeps_exclusive) {
   const InodeId inode = lock.inode();
-  std::vector<HeldLock>& locks = files_[inode];
-  const size_t previous_count = locks.size();
-  const ByteRange range = decode_range(lock.range());
-  ByteRange merged = range;
-  std::vector<HeldLock> remainders;
-  RangeSet kept;
-
-  std::erase_if(locks, [&](const HeldLock& held) {
-    if (!held.has_owner(session, lock) || held.lock.kind() != lock.kind()) return false;
-    const ByteRange old = decode_range(held.lock.range());
-    if (old.end < range.begin || range.end < old.begin) return false;
-    if (held.lock.mode() == lock.mode()) {
-      merged = {std::min(merged.begin, old.begin), std::max(merged.end, old.end)};
-      return true;
-    }
-    if (keeps_exclusive && held.lock.mode() == wire::FileLock::EXCLUSIVE) {
-      kept.insert(old);
-      return false;
-    }
-    for (const ByteRange part : {ByteRange{old.begin, range.begin}, {range.end, old.end}}) {
-      if (!part.empty()) encode_range(part, remainders.emplace_back(held).lock.mutable_range());
-    }
-    return true;
-  });
-
-  std::ranges::move(remainders, std::back_inserter(locks));
-  if (lock.mode() != wire::FileLock::UNLOCKED) {
-    for (const ByteRange part : kept.list_gaps(merged)) {
-      encode_range(part, lock.mutable_range());
-      locks.push_back({session, lock});
-    }
-  }
-  lock_counts_[session] = get_lock_count(session) + locks.size() - previous_count;
-  if (locks.empty()) files_.erase(inode);
+  Change change = plan_change(session, std::move(lock), keeps_exclusive);
+  FileLocks& file = files_[inode];
+  for (const auto entry : change.erased_locks) file.erase(entry);
+  for (wire::FileLock& inserted : change.inserted_locks) file.insert(session, std::move(inserted));
+  lock_counts_[session] =
+      get_lock_count(session) + change.inserted_locks.size() - change.erased_locks.size();
+  if (file.locks.empty()) files_.erase(inode);
 }
 
 bool LockTable::raises_lock_count(SessionId session, const wire::LockRequest& request) const {
-  LockTable copy;
-  if (const auto file = files_.find(request.lock().inode()); file != files_.end()) {
-    copy.files_.insert(*file);
-  }
-  copy.lock_counts_[session] = get_lock_count(session);
-  copy.set(session, request.lock(), request.keeps_exclusive());
-  return copy.get_lock_count(session) > get_lock_count(session);
+  const Change change = plan_change(session, request.lock(), request.keeps_exclusive());
+  return change.inserted_locks.size() > change.erased_locks.size();
 }
 
 void LockTable::erase_session(SessionId session) {
   const auto count = lock_counts_.extract(session);
   if (count.empty() || count.mapped() == 0) return;
   for (auto file = files_.begin(); file != files_.end();) {
-    std::erase_if(file->second, [&](const HeldLock& held) { return held.session == session; });
-    file = file->second.empty() ? files_.erase(file) : std::next(file);
+    const LockMap& locks = file->second.locks;
+    auto entry = locks.lower_bound({.session = session, .kind = wire::FileLock::Kind_MIN});
+    while (entry != locks.end() && entry->first.session == session) {
+      entry = file->second.erase(entry);
+    }
+    file = locks.empty() ? files_.erase(file) : std::next(file);
   }
 }
 
@@ -92,7 +139,7 @@ void LockTable::erase_files(const RangeSet& inodes) {
   for (const ByteRange range : inodes.list_ranges()) {
     auto file = files_.lower_bound(range.begin);
     for (; file != files_.end() && file->first < range.end; file = files_.erase(file)) {
-      for (const HeldLock& held : file->second) --lock_counts_[held.session];
+      for (const auto& [key, lock] : file->second.locks) --lock_counts_[key.session];
     }
   }
 }
