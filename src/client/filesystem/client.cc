@@ -70,6 +70,8 @@ ClientStatistics Client::get_statistics() const { return sessions_->get_statisti
 
 const PhaseLatencies& Client::get_latencies() const { return sessions_->get_latencies(); }
 
+uint64_t Client::get_installation_id() const { return sessions_->get_installation_id(); }
+
 void Client::get_cluster_map(Callback<ClusterMap> callback) {
   make_deferred(runtime_, std::move(callback))(sessions_->get_map());
 }

@@ -172,6 +172,8 @@ class Client {
   void list_sessions(std::vector<SessionId> sessions, Callback<wire::SessionList> callback);
   // Returns the cluster map, as this client last received it.
   void get_cluster_map(Callback<ClusterMap> callback);
+  // Returns that of the first session. See installation_id.h.
+  [[nodiscard]] uint64_t get_installation_id() const;
 
   // Opens a regular file. The operations on a handle are those of DataClient.
   void open(InodeId inode, Callback<HandleId> callback);

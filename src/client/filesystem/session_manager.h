@@ -55,6 +55,7 @@ class SessionManager final : private ManagerLink::Listener {
   [[nodiscard]] ClientStatistics get_statistics() const;
   [[nodiscard]] const PhaseLatencies& get_latencies() const { return latencies_; }
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] uint64_t get_installation_id() const { return installation_id_; }
 
  private:
   void handle_manager_connect() override;
