@@ -41,7 +41,8 @@ int get_required_access(int flags) {
   return (access_mode != O_WRONLY ? R_OK : 0) | (is_written ? W_OK : 0);
 }
 
-Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode) {
+Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode,
+                           int max_symlink_count) {
   if ((flags & O_ACCMODE) == O_ACCMODE || (flags & (O_DIRECTORY | O_PATH)) != 0) {
     return make_error(EINVAL, "unsupported open flags {:#o}", flags);
   }
@@ -53,7 +54,7 @@ Result<HandleId> open_path(BlockingClient& client, std::string_view path, int fl
   const auto resolve = (flags & O_CREAT) != 0 ? resolve_path : resolve_existing_path;
   const auto resolved =
       resolve(client, path, keeps_symlink ? FinalSymlink::kKeep : FinalSymlink::kFollow,
-              /*is_for_open=*/true);
+              /*is_for_open=*/true, max_symlink_count);
   SEAMFS_RETURN_IF_ERROR(resolved);
 
   const Result<CreateResult> file =

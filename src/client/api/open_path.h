@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "client/api/blocking_client.h"
+#include "client/api/path_resolver.h"
 
 namespace seamfs {
 
@@ -11,7 +11,8 @@ int get_required_access(int flags);
 
 // As open(2) for a regular file, with the process's credentials and umask. The caller implements
 // the access mode, O_APPEND and O_SYNC.
-Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode);
+Result<HandleId> open_path(BlockingClient& client, std::string_view path, int flags, mode_t mode,
+                           int max_symlink_count = kMaxSymlinkCount);
 
 // Opens an existing inode, and empties it if `flags` has O_TRUNC.
 Result<HandleId> open_inode(BlockingClient& client, InodeId inode, int flags);

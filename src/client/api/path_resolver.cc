@@ -11,8 +11,6 @@
 namespace seamfs {
 namespace {
 
-constexpr int kMaxSymlinkCount = 40;
-
 // Removes the first component from `path` and returns it. The rest is empty or starts with '/'.
 std::string pop_component(std::string& path) {
   path.erase(0, path.find_first_not_of('/'));
@@ -33,7 +31,8 @@ Result<wire::Inode> look_up_component(BlockingClient& client, const wire::Inode&
 }  // namespace
 
 Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
-                                  FinalSymlink final_symlink, bool is_for_open) {
+                                  FinalSymlink final_symlink, bool is_for_open,
+                                  int max_symlink_count) {
   if (path.empty()) return make_error(ENOENT, "the path is empty");
   if (path.size() >= PATH_MAX) return make_error(ENAMETOOLONG, "path has {} bytes", path.size());
   const auto root = client.call(&Client::get_inode, kRootInode);
@@ -41,7 +40,7 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
 
   ResolvedPath resolved{.parent = *root};
   std::string rest(path);
-  while (resolved.symlink_count <= kMaxSymlinkCount) {
+  while (resolved.symlink_count <= max_symlink_count) {
     const std::string name = pop_component(rest);
     const bool is_last = rest.find_first_not_of('/') == std::string::npos;
     resolved.name = name == "." || name == ".." ? "" : name;
@@ -68,12 +67,13 @@ Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
       resolved.parent = std::move(*inode);
     }
   }
-  return make_error(ELOOP, "{}: more than {} symbolic links", quote_bytes(path), kMaxSymlinkCount);
+  return make_error(ELOOP, "{}: more than {} symbolic links", quote_bytes(path), max_symlink_count);
 }
 
 Result<ResolvedPath> resolve_existing_path(BlockingClient& client, std::string_view path,
-                                           FinalSymlink final_symlink, bool is_for_open) {
-  auto resolved = resolve_path(client, path, final_symlink, is_for_open);
+                                           FinalSymlink final_symlink, bool is_for_open,
+                                           int max_symlink_count) {
+  auto resolved = resolve_path(client, path, final_symlink, is_for_open, max_symlink_count);
   if (resolved && !resolved->inode)
     return make_error(ENOENT, "{}: no such file", quote_bytes(path));
   return resolved;

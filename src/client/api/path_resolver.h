@@ -6,6 +6,8 @@
 
 namespace seamfs {
 
+inline constexpr int kMaxSymlinkCount = 40;
+
 enum class FinalSymlink { kFollow, kKeep };
 
 struct ResolvedPath {
@@ -19,10 +21,12 @@ struct ResolvedPath {
 // Walks `path` from the root and checks search permissions. An absolute symbolic link also starts
 // at the root of the file system.
 Result<ResolvedPath> resolve_path(BlockingClient& client, std::string_view path,
-                                  FinalSymlink final_symlink, bool is_for_open = false);
+                                  FinalSymlink final_symlink, bool is_for_open = false,
+                                  int max_symlink_count = kMaxSymlinkCount);
 
 // As resolve_path(), and fails with ENOENT unless the result has an inode.
 Result<ResolvedPath> resolve_existing_path(BlockingClient& client, std::string_view path,
-                                           FinalSymlink final_symlink, bool is_for_open = false);
+                                           FinalSymlink final_symlink, bool is_for_open = false,
+                                           int max_symlink_count = kMaxSymlinkCount);
 
 }  // namespace seamfs

@@ -139,6 +139,9 @@ class TreeVerifier {
     SEAMFS_RETURN_IF_ERROR(result);
     const Attributes& attributes = (*manifest)->attributes;
     const bool is_complete = (*manifest)->state == Manifest::State::kComplete;
+    if ((*manifest)->is_salvaged && result->differences.empty()) {
+      return make_error(ENODATA, "it matches its manifest, but was salvaged and may lack bytes");
+    }
     if (is_complete && result->differences.empty()) {
       SEAMFS_RETURN_IF_ERROR(verify_attributes(file, attributes));
     }

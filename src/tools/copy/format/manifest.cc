@@ -44,6 +44,7 @@ void visit_fields(Manifest& value, auto visit) {
   visit("state", value.state);
   visit("attributes", value.attributes);
   visit("segment_digests", value.segment_digests);
+  visit("is_salvaged", value.is_salvaged);
   visit("origin", value.origin);
   visit("source_identity", value.source_identity);
   visit("epoch", value.epoch);
@@ -125,7 +126,10 @@ void decode_value(const Json& json, T& value) {
       decode_value(item.value(), value[unescape_string(item.key())]);
     }
   } else if constexpr (Structure<T>) {
-    visit_fields(value, [&](const char* name, auto& field) { decode_value(json.at(name), field); });
+    visit_fields(value, [&](const char* name, auto& field) {
+      // A document of an earlier release lacks the newer fields.
+      if (json.contains(name)) decode_value(json.at(name), field);
+    });
   } else {
     json.get_to(value);
   }

@@ -58,6 +58,7 @@ struct Manifest {
   Attributes attributes;
   // By the offset of each segment with written bytes: Contents::compute_digest().
   std::map<uint64_t, uint64_t> segment_digests;
+  bool is_salvaged = false;  // --salvage has made it from a damaged or interrupted copy.
 
   std::string origin;  // Store::get_origin() of the source.
   std::string source_identity;

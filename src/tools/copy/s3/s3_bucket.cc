@@ -57,31 +57,40 @@ Status S3Bucket::delete_object(const std::string& key) {
   return !response && response.error().code == ENOENT ? Status{} : get_status(response);
 }
 
-Result<std::vector<std::string>> S3Bucket::list_names(const std::string& prefix,
-                                                      bool stops_at_first) {
+Result<S3Listing> S3Bucket::list_objects(const std::string& prefix, bool stops_at_first) {
   S3Request request{.query = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
   if (stops_at_first) request.query["max-keys"] = "1";
-  std::vector<std::string> names;
+  S3Listing listing;
   while (true) {
     pugi::xml_document document;
     const auto page = parse_response(transport_.send(request), "ListBucketResult", document);
     SEAMFS_RETURN_IF_ERROR(page);
-    for (const auto& [element, field] :
-         {std::pair{"Contents", "Key"}, {"CommonPrefixes", "Prefix"}}) {
+    for (const auto& [element, field, names] :
+         {std::tuple{"Contents", "Key", &listing.object_names},
+          {"CommonPrefixes", "Prefix", &listing.prefix_names}}) {
       for (const pugi::xml_node entry : page->children(element)) {
         const std::string key = entry.child_value(field);
         if (!key.starts_with(prefix)) continue;
-        names.push_back(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
+        names->insert(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
       }
     }
-    if (!page->child("IsTruncated").text().as_bool() || (stops_at_first && !names.empty())) {
-      return names;
+    const bool has_names = !listing.object_names.empty() || !listing.prefix_names.empty();
+    if (!page->child("IsTruncated").text().as_bool() || (stops_at_first && has_names)) {
+      return listing;
     }
     request.query["continuation-token"] = page->child_value("NextContinuationToken");
     if (request.query["continuation-token"].empty()) {
       return make_error(EIO, "the S3 server's listing has no continuation token");
     }
   }
+}
+
+Result<std::vector<std::string>> S3Bucket::list_names(const std::string& prefix,
+                                                      bool stops_at_first) {
+  auto listing = list_objects(prefix, stops_at_first);
+  SEAMFS_RETURN_IF_ERROR(listing);
+  listing->object_names.merge(listing->prefix_names);
+  return std::vector(listing->object_names.begin(), listing->object_names.end());
 }
 
 Result<S3Upload> S3Bucket::create_upload(const std::string& key) {

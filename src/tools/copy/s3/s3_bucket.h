@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "tools/copy/s3/s3_transport.h"
 
@@ -18,6 +19,12 @@ struct S3Upload {
   std::string id;
 };
 
+// The names after a prefix up to the next slash. An object whose key is the prefix is "".
+struct S3Listing {
+  std::set<std::string> object_names;
+  std::set<std::string> prefix_names;  // A slash follows these.
+};
+
 // The operations of the S3 API on one bucket. Thread-safe.
 class S3Bucket {
  public:
@@ -32,7 +39,8 @@ class S3Bucket {
                     const std::string& etag = "");
   Status put_object(const std::string& key, std::string_view bytes, RateLimiter* limiter = nullptr);
   Status delete_object(const std::string& key);
-  // Returns the names after `prefix` up to the next slash. An object with the key `prefix` is "".
+  Result<S3Listing> list_objects(const std::string& prefix, bool stops_at_first = false);
+  // Returns both kinds of names of list_objects().
   Result<std::vector<std::string>> list_names(const std::string& prefix,
                                               bool stops_at_first = false);
 

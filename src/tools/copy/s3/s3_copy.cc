@@ -79,6 +79,16 @@ class S3Copy : public CopyData {
     return bucket_.read_range(key, range.begin - stored.begin, piece.get_bytes(range), etag);
   }
 
+  Result<RangeSet> read_available_blocks(Piece& piece, const SegmentRecord& record) override {
+    const Status status = read(piece, record);
+    if (status) return RangeSet();
+    // Any other error may be temporary.
+    if (status.error().code != ENOENT) return std::unexpected(status.error());
+    piece.written = {};
+    piece.fill_holes();
+    return RangeSet(piece.range);
+  }
+
   Result<uint64_t> write(const Piece& piece, const RangeSet& /*ranges*/, const Contents& contents,
                          bool may_exist, RateLimiter& limiter) override {
     SEAMFS_CHECK(piece.range.begin % kPieceBytes == 0, "offset={}", piece.range.begin);

@@ -33,8 +33,9 @@ std::string encode_key(std::string_view bytes) {
   return key;
 }
 
-std::string get_key(const Path& path) { return encode_key(path.relative_path().native()); }
-std::string get_prefix(const Path& path) { return path == "/" ? "" : get_key(path) + "/"; }
+Error make_omission(const std::string& key, std::string_view reason) {
+  return {EINVAL, fmt::format("the key {} cannot be copied: {}", quote_bytes(key), reason)};
+}
 
 EntryStatus make_object_status(const S3Response& object) {
   return {{.mode = S_IFREG | 0644,
@@ -83,7 +84,17 @@ class AbsentLockFile : public LockFile {
 
 class S3Store : public Store {
  public:
-  S3Store(std::string bucket, S3Config config) : bucket_(std::move(bucket), std::move(config)) {}
+  S3Store(std::string bucket, S3Config config, Path named_prefix)
+      : bucket_(std::move(bucket), std::move(config)), named_prefix_(std::move(named_prefix)) {}
+
+  // Finds the components of `path` that another program has stored without escapes.
+  Status find_unescaped_names(const Path& path) {
+    if (!path.has_filename()) return {};
+    SEAMFS_RETURN_IF_ERROR(find_unescaped_names(path.parent_path()));
+    if (encode_key(path.filename().native()) == path.filename()) return {};
+    SEAMFS_RETURN_IF_ERROR(list_source_directory(path.parent_path()));
+    return {};
+  }
 
   [[nodiscard]] std::string get_location(const Path& path) const override {
     return "s3://" + bucket_.get_name() + path.native();
@@ -98,7 +109,9 @@ class S3Store : public Store {
     if (path != "/") {
       const auto object = bucket_.head_object(get_key(path));
       SEAMFS_RETURN_IF_ERROR(object);
-      if (*object && (*object)->content_length > 0) return make_object_status(**object);
+      if (*object && (*object)->content_length > 0 && path != named_prefix_) {
+        return make_object_status(**object);
+      }
       // Some servers show a directory as an empty object.
       const auto names = bucket_.list_names(get_prefix(path), /*stops_at_first=*/true);
       SEAMFS_RETURN_IF_ERROR(names);
@@ -110,14 +123,46 @@ class S3Store : public Store {
 
   Result<std::vector<std::string>> list_directory(const Path& path) override {
     auto names = bucket_.list_names(get_prefix(path));
-    SEAMFS_RETURN_IF_ERROR(names);
-    std::erase(*names, "");
-    for (const std::string& name : *names) {
-      if (name != "." && name != ".." && encode_key(name) == name) continue;
-      return make_error(EINVAL, "the key {} cannot be copied",
-                        quote_bytes(get_prefix(path) + name));
-    }
+    if (names) std::erase_if(*names, is_reserved_name);
     return names;
+  }
+
+  Result<DirectoryNames> list_source_directory(const Path& path) override {
+    const std::string prefix = get_prefix(path);
+    auto listing = bucket_.list_objects(prefix);
+    SEAMFS_RETURN_IF_ERROR(listing);
+    DirectoryNames result;
+    if (listing->object_names.erase("") > 0) {
+      // An empty one only marks the directory.
+      const auto marker = bucket_.head_object(prefix);
+      SEAMFS_RETURN_IF_ERROR(marker);
+      if (*marker && (*marker)->content_length > 0) {
+        result.omissions.push_back(make_omission(prefix, "it has data and ends with a slash"));
+      }
+    }
+    std::set<std::string> names = listing->object_names;
+    names.insert(listing->prefix_names.begin(), listing->prefix_names.end());
+    for (const std::string& name : names) {
+      const bool is_prefix = listing->prefix_names.contains(name);
+      const std::string key = prefix + name + (is_prefix ? "/" : "");
+      const bool is_unescaped = encode_key(name) != name;
+      if (is_reserved_name(name) || name.contains('\0')) {
+        result.omissions.push_back(make_omission(key, "a component is not a valid file name"));
+        continue;
+      }
+      if (is_unescaped && names.contains(encode_key(name))) {
+        result.omissions.push_back(make_omission(key, "its escaped form is another key"));
+        continue;
+      }
+      if (is_prefix && listing->object_names.contains(name)) {
+        result.omissions.push_back(make_omission(
+            prefix + name, "it is an object and a prefix; copy the prefix with a final slash"));
+      }
+      result.names.push_back(name);
+      const std::lock_guard lock(mutex_);
+      if (is_unescaped) unescaped_paths_.insert(path / name);
+    }
+    return result;
   }
 
   Result<std::optional<std::string>> read_file(const Path& path) override {
@@ -129,7 +174,9 @@ class S3Store : public Store {
   Status create_file(const Path& path, std::string_view bytes) override {
     return write_document(path, bytes);
   }
-  Status create_directories(const Path& /*path*/) override { return {}; }
+  Status set_directory_access(const Path& /*path*/, const Access& /*access*/) override {
+    return {};
+  }
   Status create_node(const Path& /*path*/, const Attributes& /*attributes*/) override { return {}; }
   Status set_extended_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
     return {};
@@ -156,18 +203,38 @@ class S3Store : public Store {
   }
 
  private:
+  static bool is_reserved_name(const std::string& name) {
+    return name.empty() || name == "." || name == "..";
+  }
+
+  std::string get_key(const Path& path) {
+    if (!path.has_filename()) return "";
+    const std::string prefix = get_prefix(path.parent_path());
+    const std::string name = path.filename();
+    const std::lock_guard lock(mutex_);
+    return prefix + (unescaped_paths_.contains(path) ? name : encode_key(name));
+  }
+
+  std::string get_prefix(const Path& path) { return path == "/" ? "" : get_key(path) + "/"; }
+
   S3Bucket bucket_;
+  const Path named_prefix_;  // A directory, even if it is also the key of an object.
+  std::mutex mutex_;
+  std::set<Path> unescaped_paths_;  // Their last component is in their key as it is.
 };
 
 }  // namespace
 
-Result<std::shared_ptr<Store>> make_s3_store(const std::string& bucket) {
+Result<std::shared_ptr<Store>> make_s3_store(const std::string& bucket, const Path& named_path,
+                                             bool is_prefix) {
   if (bucket.empty() || encode_uri(bucket, /*keeps_slashes=*/false) != bucket) {
     return make_error(EINVAL, "{} is not the name of a bucket", quote_bytes(bucket));
   }
   auto config = load_s3_config();
   SEAMFS_RETURN_IF_ERROR(config);
-  return std::make_shared<S3Store>(bucket, std::move(*config));
+  auto store = std::make_shared<S3Store>(bucket, std::move(*config), is_prefix ? named_path : "");
+  SEAMFS_RETURN_IF_ERROR(store->find_unescaped_names(named_path));
+  return store;
 }
 
 }  // namespace seamfs::copy

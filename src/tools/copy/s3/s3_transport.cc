@@ -24,9 +24,19 @@ constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(5);
 constexpr Duration kConfigLifetime = std::chrono::minutes(1);
 constexpr long kConnectTimeoutSeconds = 15;
-constexpr long kStallTimeoutSeconds = 120;
 constexpr long kTransferBufferBytes = 512 * kKiB;
 constexpr size_t kMaxBodyBytes = kGiB;
+
+// An attempt fails after this long without a byte in either direction. No minimum rate applies,
+// because a server that completes an upload sends one byte in many seconds.
+Duration get_idle_timeout() {
+#ifdef SEAMFS_TEST_HOOKS
+  if (const char* text = std::getenv("SEAMFS_S3_IDLE_TIMEOUT_SECONDS")) {
+    return std::chrono::seconds(std::stoi(text));
+  }
+#endif
+  return std::chrono::seconds(120);
+}
 
 // One attempt of a request.
 class Exchange {
@@ -47,6 +57,10 @@ class Exchange {
     const CURLcode code = curl_easy_perform(handle_);
     set_option(CURLOPT_ERRORBUFFER, nullptr);
     if (code == CURLE_OK) return finish_response();
+    if (code == CURLE_ABORTED_BY_CALLBACK) {
+      return make_error(EAGAIN, "no byte was transferred for {} s",
+                        get_idle_timeout() / std::chrono::seconds(1));
+    }
     const bool is_permanent = code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_WRITE_ERROR ||
                               code == CURLE_URL_MALFORMAT || code == CURLE_SSL_CACERT_BADFILE;
     return make_error(is_permanent ? EIO : EAGAIN, "{}",
@@ -69,7 +83,8 @@ class Exchange {
     std::vector<std::string> lines = request_.headers;
     // S3 requires this header, which libcurl 7.88 does not add. The signed MD5 covers the body.
     lines.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
-    if (!request_.body.empty()) {
+    // Object Lock requires the MD5 also of an empty object. A part's copy has headers, and no body.
+    if (!request_.body.empty() || (request_.method == "PUT" && request_.headers.empty())) {
       lines.push_back("Content-MD5: " + absl::Base64Escape(request_.body_md5));
     }
     if (!config.session_token.empty()) {
@@ -93,8 +108,9 @@ class Exchange {
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_TCP_KEEPALIVE, 1L);
     set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-    set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
-    set_option(CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+    set_option(CURLOPT_NOPROGRESS, 0L);
+    set_option(CURLOPT_XFERINFOFUNCTION, &check_progress);
+    set_option(CURLOPT_XFERINFODATA, this);
   }
 
   void set_transfer_options() {
@@ -111,6 +127,17 @@ class Exchange {
     set_option(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
     set_option(CURLOPT_READFUNCTION, &send_bytes);
     set_option(CURLOPT_READDATA, this);
+  }
+
+  // libcurl calls this at least about once a second. A result other than 0 aborts the attempt.
+  static int check_progress(Exchange* exchange, curl_off_t /*download_size*/,
+                            curl_off_t downloaded_bytes, curl_off_t /*upload_size*/,
+                            curl_off_t uploaded_bytes) {
+    const curl_off_t byte_count = downloaded_bytes + uploaded_bytes;
+    if (std::exchange(exchange->transferred_bytes_, byte_count) != byte_count) {
+      exchange->progress_time_ = Clock::now();
+    }
+    return Clock::now() - exchange->progress_time_ > exchange->idle_timeout_ ? 1 : 0;
   }
 
   static size_t send_bytes(char* buffer, size_t /*one*/, size_t capacity, Exchange* exchange) {
@@ -179,6 +206,9 @@ class Exchange {
   S3Response response_;
   size_t sent_bytes_ = 0;
   size_t received_bytes_ = 0;
+  const Duration idle_timeout_ = get_idle_timeout();
+  curl_off_t transferred_bytes_ = 0;
+  TimePoint progress_time_ = Clock::now();
 };
 
 std::string make_url(const S3Config& config, const std::string& bucket, const S3Request& request) {

@@ -62,8 +62,9 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
 }
 
 Result<std::unique_ptr<ClusterFile>> ClusterFile::open(BlockingClient& client, const Path& path,
-                                                       int flags, uint32_t mode) {
-  const auto handle = open_path(client, path.native(), flags | O_NOFOLLOW, mode);
+                                                       int flags, uint32_t mode,
+                                                       int max_symlink_count) {
+  const auto handle = open_path(client, path.native(), flags | O_NOFOLLOW, mode, max_symlink_count);
   SEAMFS_RETURN_IF_ERROR(handle);
   auto file = std::make_unique<ClusterFile>(client, *handle);
   InodeId id = 0;

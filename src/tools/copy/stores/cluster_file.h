@@ -13,7 +13,7 @@ class ClusterFile : public RegularFile, public LockFile {
  public:
   // `client` must outlive the file.
   static Result<std::unique_ptr<ClusterFile>> open(BlockingClient& client, const Path& path,
-                                                   int flags, uint32_t mode = 0);
+                                                   int flags, uint32_t mode, int max_symlink_count);
   ClusterFile(BlockingClient& client, HandleId handle) : client_(client), handle_(handle) {}
   ClusterFile(const ClusterFile&) = delete;
   ClusterFile& operator=(const ClusterFile&) = delete;

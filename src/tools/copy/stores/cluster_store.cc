@@ -11,7 +11,6 @@
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
-#include "client/api/protection.h"
 #include "shared/common/escape.h"
 #include "shared/common/survey_layout.h"
 #include "shared/protocol/extended_attributes.h"
@@ -41,8 +40,11 @@ bool is_missing(const Result<T>& result) {
 
 class ClusterStore : public Store {
  public:
-  ClusterStore(std::string cluster_file, std::unique_ptr<BlockingClient> client)
-      : cluster_file_(std::move(cluster_file)), client_(std::move(client)) {}
+  ClusterStore(std::string cluster_file, std::unique_ptr<BlockingClient> client,
+               int max_symlink_count)
+      : cluster_file_(std::move(cluster_file)),
+        client_(std::move(client)),
+        max_symlink_count_(max_symlink_count) {}
 
   [[nodiscard]] std::string get_location(const Path& path) const override {
     return cluster_file_ + ":" + path.native();
@@ -77,7 +79,7 @@ class ClusterStore : public Store {
   }
 
   Result<std::optional<std::string>> read_file(const Path& path) override {
-    const auto file = ClusterFile::open(*client_, path, O_RDONLY);
+    const auto file = open_cluster_file(path, O_RDONLY);
     if (is_missing(file)) return std::nullopt;
     SEAMFS_RETURN_IF_ERROR(file);
     return (*file)->read_all();
@@ -93,7 +95,7 @@ class ClusterStore : public Store {
   Status create_file(const Path& path, std::string_view bytes) override {
     const Path temporary_path = Path(path).concat(kSpareSuffix);
     SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
-    const auto file = ClusterFile::open(*client_, temporary_path, O_RDWR | O_CREAT, 0600);
+    const auto file = open_cluster_file(temporary_path, O_RDWR | O_CREAT, 0600);
     SEAMFS_RETURN_IF_ERROR(file);
     SEAMFS_RETURN_IF_ERROR((*file)->write(0, std::as_bytes(std::span(bytes))));
     SEAMFS_RETURN_IF_ERROR((*file)->sync());
@@ -106,15 +108,15 @@ class ClusterStore : public Store {
                              temporary_path.filename().native(), std::move(request));
   }
 
-  Status create_directories(const Path& path) override {
-    auto resolved = resolve_path(*client_, path.native(), FinalSymlink::kFollow);
-    if (is_missing(resolved)) {
-      SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
-      resolved = resolve_path(*client_, path.native(), FinalSymlink::kFollow);
+  Status set_directory_access(const Path& path, const Access& access) override {
+    auto inode = find_inode(path);
+    if (is_missing(inode)) {
+      SEAMFS_RETURN_IF_ERROR(create_directories(path, S_IRWXU));
+      inode = find_inode(path);
     }
-    SEAMFS_RETURN_IF_ERROR(resolved);
-    if (resolved->inode) return {};
-    return create_entry(*resolved, {.mode = S_IFDIR | (ACCESSPERMS & ~get_umask())});
+    SEAMFS_RETURN_IF_ERROR(inode);
+    SEAMFS_RETURN_IF_ERROR(check_file_type(path, inode->mode(), S_IFDIR));
+    return check_ownership(*inode) ? set_access(*inode, access) : Status{};
   }
 
   Status create_node(const Path& path, const Attributes& attributes) override {
@@ -122,7 +124,7 @@ class ClusterStore : public Store {
     if ((S_ISCHR(type) || S_ISBLK(type)) && !is_root_user()) {
       return make_error(EPERM, "only root may create a device node");
     }
-    const auto resolved = resolve_path(*client_, path.native(), FinalSymlink::kKeep);
+    const auto resolved = resolve_entry(path);
     SEAMFS_RETURN_IF_ERROR(resolved);
     if (resolved->inode && (resolved->inode->mode() & S_IFMT) == type) {
       SEAMFS_RETURN_IF_ERROR(remove_entry(*resolved));
@@ -134,7 +136,7 @@ class ClusterStore : public Store {
 
   Status create_hard_link(const Path& path, const Path& link_path) override {
     const auto inode = find_inode(path);
-    const auto link = resolve_path(*client_, link_path.native(), FinalSymlink::kKeep);
+    const auto link = resolve_entry(link_path);
     SEAMFS_RETURN_IF_ERROR(inode);
     SEAMFS_RETURN_IF_ERROR(link);
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
@@ -145,7 +147,7 @@ class ClusterStore : public Store {
   }
 
   Status remove_hard_link(const Path& link_path) override {
-    const auto link = resolve_existing_path(*client_, link_path.native(), FinalSymlink::kKeep);
+    const auto link = resolve_existing_entry(link_path);
     SEAMFS_RETURN_IF_ERROR(link);
     return remove_entry(*link);
   }
@@ -153,6 +155,7 @@ class ClusterStore : public Store {
   Status set_attributes(const Path& path, const Attributes& attributes) override {
     const auto inode = find_inode(path);
     SEAMFS_RETURN_IF_ERROR(inode);
+    SEAMFS_RETURN_IF_ERROR(check_file_type(path, inode->mode(), attributes.mode));
     // Only an admin could undo the seal.
     if (inode->is_sealed()) return {};
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
@@ -165,11 +168,11 @@ class ClusterStore : public Store {
     SEAMFS_RETURN_IF_ERROR(
         client_->call_for(get_own_process(), &Client::set_attributes, inode->id(), changes));
     if (attributes.is_write_once && !inode->is_write_once()) {
-      SEAMFS_RETURN_IF_ERROR(set_write_once(*client_, path.native()));
+      SEAMFS_RETURN_IF_ERROR(protect_inode(inode->id(), /*is_write_once=*/true));
     } else if (attributes.is_protected && !inode->is_protected()) {
-      SEAMFS_RETURN_IF_ERROR(set_protected(*client_, path.native(), true));
+      SEAMFS_RETURN_IF_ERROR(protect_inode(inode->id(), /*is_write_once=*/false));
     }
-    return attributes.is_sealed ? set_sealed(*client_, path.native(), true) : Status{};
+    return attributes.is_sealed ? seal_inode(inode->id()) : Status{};
   }
 
   Status set_extended_attributes(const Path& path, const Attributes& attributes) override {
@@ -181,25 +184,86 @@ class ClusterStore : public Store {
 
   Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {
     SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
-    return ClusterFile::open(*client_, path, O_RDWR | O_CREAT, 0644);
+    return open_cluster_file(path, O_RDWR | O_CREAT, 0600);
   }
 
   Result<std::unique_ptr<SourceFile>> open_file(const Path& path) override {
-    return ClusterFile::open(*client_, path, O_RDONLY);
+    return open_cluster_file(path, O_RDONLY);
   }
 
   Result<std::unique_ptr<CopyData>> open_copy(const Path& path, Manifest& manifest,
                                               CopyAccess access,
                                               uint64_t /*expected_size*/) override {
-    auto file = access == CopyAccess::kRead ? ClusterFile::open(*client_, path, O_RDONLY)
+    auto file = access == CopyAccess::kRead ? open_cluster_file(path, O_RDONLY)
                                             : open_for_writing(path, manifest.attributes);
     SEAMFS_RETURN_IF_ERROR(file);
     return make_in_place_copy(std::move(*file), {.has_exact_holes = true, .tracks_changes = true});
   }
 
  private:
+  Result<ResolvedPath> resolve_entry(const Path& path,
+                                     FinalSymlink final_symlink = FinalSymlink::kKeep) {
+    return resolve_path(*client_, path.native(), final_symlink, /*is_for_open=*/false,
+                        max_symlink_count_);
+  }
+
+  Result<ResolvedPath> resolve_existing_entry(const Path& path) {
+    return resolve_existing_path(*client_, path.native(), FinalSymlink::kKeep,
+                                 /*is_for_open=*/false, max_symlink_count_);
+  }
+
+  Result<std::unique_ptr<ClusterFile>> open_cluster_file(const Path& path, int flags,
+                                                         uint32_t mode = 0) {
+    return ClusterFile::open(*client_, path, flags, mode, max_symlink_count_);
+  }
+
+  // The ancestors get the default mode.
+  Status create_directories(const Path& path, uint32_t mode = ACCESSPERMS) {
+    auto resolved = resolve_entry(path, FinalSymlink::kFollow);
+    if (is_missing(resolved)) {
+      SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
+      resolved = resolve_entry(path, FinalSymlink::kFollow);
+    }
+    SEAMFS_RETURN_IF_ERROR(resolved);
+    if (resolved->inode) return {};
+    return create_entry(*resolved, {.mode = S_IFDIR | (mode & ~get_umask())});
+  }
+
+  // The caller owns `inode`.
+  Status set_access(const wire::Inode& inode, const Access& access) {
+    wire::NamespaceRequest::SetAttributes changes;
+    const uint32_t uid = access.uid.value_or(inode.uid());
+    const uint32_t gid = access.gid.value_or(inode.gid());
+    if (uid != inode.uid() && is_root_user()) changes.set_uid(uid);
+    if (gid != inode.gid() && (is_root_user() || is_group_member(gid))) changes.set_gid(gid);
+    if (access.permissions != (inode.mode() & ALLPERMS)) changes.set_mode(access.permissions);
+    if (changes.ByteSizeLong() == 0) return {};
+    return client_->call_for(get_own_process(), &Client::set_attributes, inode.id(), changes);
+  }
+
+  // These two take no path, which may name another file by now.
+  Status protect_inode(InodeId id, bool is_write_once) {
+    wire::NamespaceRequest request;
+    request.mutable_set_protection()->set_is_protected(true);
+    request.mutable_set_protection()->set_is_write_once(is_write_once);
+    return send_request(id, std::move(request));
+  }
+
+  Status seal_inode(InodeId id) {
+    wire::NamespaceRequest request;
+    request.mutable_set_protection()->set_is_sealed(true);
+    return send_request(id, std::move(request));
+  }
+
+  Status send_request(InodeId id, wire::NamespaceRequest request) {
+    request.set_inode(id);
+    SEAMFS_RETURN_IF_ERROR(
+        client_->call_for(get_own_process(), &Client::execute_call, std::move(request)));
+    return {};
+  }
+
   Result<wire::Inode> find_inode(const Path& path) {
-    auto resolved = resolve_existing_path(*client_, path.native(), FinalSymlink::kKeep);
+    auto resolved = resolve_existing_entry(path);
     SEAMFS_RETURN_IF_ERROR(resolved);
     return std::move(*resolved->inode);
   }
@@ -279,7 +343,7 @@ class ClusterStore : public Store {
       const auto inode = find_inode(path);
       if (inode && inode->id() == document.file->get_inode()) return document;
     }
-    auto file = ClusterFile::open(*client_, path, O_RDWR | O_CREAT, 0644);
+    auto file = open_cluster_file(path, O_RDWR | O_CREAT, 0644);
     SEAMFS_RETURN_IF_ERROR(file);
     const auto size = (*file)->get_size();
     SEAMFS_RETURN_IF_ERROR(size);
@@ -288,15 +352,20 @@ class ClusterStore : public Store {
 
   Result<std::unique_ptr<ClusterFile>> open_for_writing(const Path& path,
                                                         const Attributes& attributes) {
-    const uint32_t mode = get_initial_permissions(attributes);
+    const Access access = get_initial_file_access(attributes);
     const auto inode = find_inode(path);
     if (inode && check_ownership(*inode) && !check_access(*inode, R_OK | W_OK)) {
-      wire::NamespaceRequest::SetAttributes changes;
-      changes.set_mode(mode);
-      SEAMFS_RETURN_IF_ERROR(client_->call(&Client::set_attributes, inode->id(), changes));
+      SEAMFS_RETURN_IF_ERROR(set_access(*inode, access));
     }
-    auto file = ClusterFile::open(*client_, path, O_RDWR | O_CREAT, mode);
+    // A new file has the user's group at first.
+    const uint32_t mode = is_world_readable(access.permissions) ? access.permissions : 0600;
+    auto file = open_cluster_file(path, O_RDWR | O_CREAT | (inode ? 0 : O_EXCL), mode);
     SEAMFS_RETURN_IF_ERROR(file);
+    if (!inode && mode != access.permissions) {
+      const auto created = client_->call(&Client::get_inode, (*file)->get_inode());
+      SEAMFS_RETURN_IF_ERROR(created);
+      SEAMFS_RETURN_IF_ERROR(set_access(*created, access));
+    }
     if (!inode) SEAMFS_RETURN_IF_ERROR(declare_survey_header((*file)->get_inode(), attributes));
     return file;
   }
@@ -313,13 +382,15 @@ class ClusterStore : public Store {
 
   std::string cluster_file_;
   std::unique_ptr<BlockingClient> client_;
+  int max_symlink_count_;
   std::mutex mutex_;
   std::list<OpenDocument> open_documents_;  // The least recently written is first.
 };
 
 }  // namespace
 
-Result<std::shared_ptr<Store>> connect_cluster_store(const std::string& cluster_file) {
+Result<std::shared_ptr<Store>> connect_cluster_store(const std::string& cluster_file,
+                                                     const Path& named_directory) {
   auto config = load_client_config(cluster_file);
   SEAMFS_RETURN_IF_ERROR(config);
   config->client.cache_bytes = std::max(config->client.cache_bytes, kMinCopyCacheBytes);
@@ -329,7 +400,13 @@ Result<std::shared_ptr<Store>> connect_cluster_store(const std::string& cluster_
   }
   auto client = BlockingClient::connect(*config);
   SEAMFS_RETURN_IF_ERROR(client);
-  return std::make_shared<ClusterStore>(cluster_file, std::move(*client));
+  for (Path path = named_directory;; path = path.parent_path()) {
+    const auto resolved = resolve_path(**client, path.native(), FinalSymlink::kFollow);
+    if (is_missing(resolved) && path.has_filename()) continue;
+    SEAMFS_RETURN_IF_ERROR(resolved);
+    return std::make_shared<ClusterStore>(cluster_file, std::move(*client),
+                                          resolved->symlink_count);
+  }
 }
 
 }  // namespace seamfs::copy

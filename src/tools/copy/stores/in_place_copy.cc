@@ -15,9 +15,7 @@ class InPlaceCopy : public CopyData {
   Result<std::optional<uint64_t>> get_size() override { return file_->get_size(); }
 
   Result<RangeSet> list_data(ByteRange range, uint64_t unit) override {
-    auto changes = file_->list_changes(range, "", unit);
-    SEAMFS_RETURN_IF_ERROR(changes);
-    return std::move(changes->ranges);
+    return file_->list_data(range, unit);
   }
 
   Result<ChangeList> list_changes(ByteRange range, const std::string& token,
@@ -34,6 +32,24 @@ class InPlaceCopy : public CopyData {
     Status status = file_->read(piece);
     file_->drop_cache(piece.range);
     return status;
+  }
+
+  Result<RangeSet> read_available_blocks(Piece& piece, const SegmentRecord& record) override {
+    RangeSet unreadable_blocks;
+    if (read(piece, record)) return unreadable_blocks;
+    piece.written = {};
+    for (const ByteRange block : list_units(RangeSet(piece.range), kBlockBytes, piece.range)) {
+      Piece part{block, piece.get_bytes(block).data()};
+      if (const Status status = file_->read(part); status) {
+        insert_ranges(part.written, piece.written);
+      } else if (is_damage_error(status.error())) {
+        unreadable_blocks.insert(block);
+      } else {
+        return std::unexpected(status.error());
+      }
+    }
+    piece.fill_holes();
+    return unreadable_blocks;
   }
 
   Result<uint64_t> write(const Piece& piece, const RangeSet& ranges, const Contents& /*contents*/,
@@ -76,6 +92,12 @@ Result<std::string> RegularFile::read_all() {
   Piece piece{{0, *size}, reinterpret_cast<std::byte*>(bytes.data())};
   if (*size > 0) SEAMFS_RETURN_IF_ERROR(read(piece));
   return bytes;
+}
+
+Result<RangeSet> RegularFile::list_data(ByteRange range, uint64_t unit) {
+  auto changes = list_changes(range, "", unit);
+  SEAMFS_RETURN_IF_ERROR(changes);
+  return std::move(changes->ranges);
 }
 
 std::unique_ptr<CopyData> make_in_place_copy(std::unique_ptr<RegularFile> file,

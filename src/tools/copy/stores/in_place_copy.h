@@ -10,6 +10,8 @@ class RegularFile : public SourceFile {
   Result<std::string> read_all();
 
   virtual Result<uint64_t> get_size() = 0;
+  // Lists the units in `range` that have written bytes.
+  virtual Result<RangeSet> list_data(ByteRange range, uint64_t unit);
   virtual Status write(uint64_t offset, std::span<const std::byte> bytes) = 0;
   virtual Status sync() = 0;
   virtual Status resize(uint64_t size) = 0;

@@ -1,33 +1,28 @@
 #pragma once
 
-#include "shared/common/file_descriptor.h"
+#include <mutex>
+
 #include "tools/copy/stores/in_place_copy.h"
+#include "tools/copy/stores/local_entry.h"
 
 namespace seamfs::copy {
-
-// Describes errno after a failure to `action` the local `path`.
-std::unexpected<Error> make_system_error(std::string_view action, const Path& path);
-
-// Returns the status of `descriptor`, or of `path` if it is negative.
-Result<EntryStatus> get_local_status(const Path& path, int descriptor = -1);
-bool is_on_seamfs_mount(const Path& path);
 
 // A file of a local file system. It has no versions, so any change counts as one of all bytes.
 class LocalFile : public RegularFile, public LockFile {
  public:
-  static Result<std::unique_ptr<LocalFile>> open(const Path& path, int flags, uint32_t mode = 0);
-  LocalFile(Path path, FileDescriptor descriptor, std::string identity)
-      : path_(std::move(path)),
-        descriptor_(std::move(descriptor)),
-        identity_(std::move(identity)) {}
+  // Fails unless `entry` is a regular file. Waits for the break of another process's lease.
+  static Result<std::unique_ptr<LocalFile>> open(const LocalEntry& entry, int flags);
+  LocalFile(LocalEntry entry, std::string identity)
+      : entry_(std::move(entry)), identity_(std::move(identity)) {}
 
   // Fails if this is a sparse file on a SeamFS mount, which rounds the holes.
   [[nodiscard]] Status check_holes_visible() const;
 
   [[nodiscard]] std::string get_identity() const override { return identity_; }
-  Result<EntryStatus> get_status() override { return get_local_status(path_, descriptor_.get()); }
+  Result<EntryStatus> get_status() override;
   Result<ChangeList> list_changes(ByteRange range, const std::string& token,
                                   uint64_t unit) override;
+  Result<RangeSet> list_data(ByteRange range, uint64_t unit) override;
   Status read(Piece& piece) override;
   Result<uint64_t> get_size() override;
   Status write(uint64_t offset, std::span<const std::byte> bytes) override;
@@ -37,11 +32,14 @@ class LocalFile : public RegularFile, public LockFile {
   Status set_lock(uint64_t slot, int type, bool is_blocking) override;
 
  private:
-  [[nodiscard]] Result<RangeSet> list_data(ByteRange range, uint64_t unit) const;
+  [[nodiscard]] Result<std::string> make_token(const struct statx& status) const;
+  // After this, a write that the caller's reads miss changes the times of `status`.
+  Status expose_later_writes(const struct statx& status);
 
-  Path path_;
-  FileDescriptor descriptor_;
+  LocalEntry entry_;
   std::string identity_;
+  std::mutex mutex_;
+  std::string synced_stamp_;  // Of the last expose_later_writes().
 };
 
 }  // namespace seamfs::copy

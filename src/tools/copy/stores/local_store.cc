@@ -1,10 +1,12 @@
 #include "tools/copy/stores/local_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/xattr.h>
 
-#include "shared/common/durable_file.h"
+#include <random>
+
+#include "shared/common/escape.h"
+#include "tools/copy/stores/local_attributes.h"
 #include "tools/copy/stores/local_file.h"
 
 namespace seamfs::copy {
@@ -12,128 +14,178 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// File systems such as exFAT have no owners, modes or extended attributes. The manifest has them.
-bool has_failed(int result) { return result != 0 && errno != EPERM && errno != ENOTSUP; }
+constexpr uint32_t kPrivateFileMode = S_IRUSR | S_IWUSR;
+constexpr int kCreateFlags = O_RDWR | O_CREAT | O_EXCL;
 
-Status write_user_attributes(const Path& path, const Attributes& attributes) {
-  const auto current = get_local_status(path);
-  SEAMFS_RETURN_IF_ERROR(current);
-  if (current->attributes.extended_attributes == attributes.extended_attributes) return {};
-  if (has_failed(chmod(path.c_str(), (current->attributes.mode & ALLPERMS) | S_IWUSR))) {
-    return make_system_error("change the mode of", path);
+// A copy has no hard links, so another user may have linked a file from outside the destination.
+Result<LocalEntry> open_for_change(const Path& path, uint32_t type) {
+  auto entry = LocalEntry::open(path);
+  SEAMFS_RETURN_IF_ERROR(entry);
+  const auto status = query_status(*entry);
+  SEAMFS_RETURN_IF_ERROR(status);
+  SEAMFS_RETURN_IF_ERROR(check_file_type(path, status->stx_mode, type));
+  if (S_ISDIR(type) || status->stx_nlink <= 1) return entry;
+  return make_error(EMLINK, "refusing to change {}, which has link_count={}",
+                    quote_bytes(path.native()), status->stx_nlink);
+}
+
+// A crash may leave a temporary file whose name is that of `path`, a dot and a random suffix.
+Status replace_entry(const Path& path, std::string_view bytes, uint32_t mode) {
+  const auto parent = LocalEntry::create_directories(path.parent_path());
+  SEAMFS_RETURN_IF_ERROR(parent);
+  const std::string name =
+      fmt::format("{}.{:08x}", path.filename().native(), std::random_device()());
+  auto entry = parent->open_child(name, kCreateFlags, mode);
+  SEAMFS_RETURN_IF_ERROR(entry);
+  const int directory = parent->get_descriptor();
+  absl::Cleanup remove_file = [&] { unlinkat(directory, name.c_str(), 0); };
+  LocalFile file(std::move(*entry), /*identity=*/"");
+  SEAMFS_RETURN_IF_ERROR(file.write(0, std::as_bytes(std::span(bytes))));
+  SEAMFS_RETURN_IF_ERROR(file.sync());
+  if (renameat(directory, name.c_str(), directory, path.filename().c_str()) != 0) {
+    return make_system_error("replace", path);
   }
-  for (const auto& [name, value] : current->attributes.extended_attributes) {
-    if (!attributes.extended_attributes.contains(name) &&
-        has_failed(lremovexattr(path.c_str(), name.c_str()))) {
-      return make_system_error("remove an extended attribute of", path);
-    }
+  std::move(remove_file).Cancel();
+  return parent->sync();
+}
+
+Result<std::unique_ptr<LocalFile>> open_for_reading(const Path& path) {
+  const auto entry = LocalEntry::open(path);
+  SEAMFS_RETURN_IF_ERROR(entry);
+  return LocalFile::open(*entry, O_RDONLY);
+}
+
+// Creates a missing file. `attributes` are those of its source.
+Result<std::unique_ptr<LocalFile>> open_for_writing(const Path& path,
+                                                    const Attributes& attributes) {
+  const auto parent = LocalEntry::create_directories(path.parent_path());
+  SEAMFS_RETURN_IF_ERROR(parent);
+  auto entry = parent->open_child(path.filename(), kCreateFlags, kPrivateFileMode);
+  if (entry) {
+    SEAMFS_RETURN_IF_ERROR(set_local_access(*entry, get_initial_file_access(attributes)));
+  } else if (entry.error().code == EEXIST) {
+    entry = open_for_change(path, S_IFREG);
   }
-  for (const auto& [name, value] : attributes.extended_attributes) {
-    if (!is_copied_attribute(name) ||
-        !has_failed(lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0))) {
-      continue;
-    }
-    // ext4 has room for 4 KiB. An outdated value must not stay in place of a larger one.
-    const bool is_too_large = errno == ENOSPC || errno == E2BIG || errno == ERANGE;
-    if (!is_too_large || (lremovexattr(path.c_str(), name.c_str()) != 0 && errno != ENODATA)) {
-      return make_system_error("set an extended attribute of", path);
-    }
+  SEAMFS_RETURN_IF_ERROR(entry);
+  auto file = LocalFile::open(*entry, O_RDWR);
+  if (!file && file.error().code == EACCES &&
+      set_local_access(*entry, get_initial_file_access(attributes))) {
+    file = LocalFile::open(*entry, O_RDWR);
   }
-  return {};
+  SEAMFS_RETURN_IF_ERROR(file);
+  SEAMFS_RETURN_IF_ERROR(parent->sync());
+  return file;
 }
 
 class LocalStore : public Store {
  public:
   [[nodiscard]] std::string get_location(const Path& path) const override { return path; }
   [[nodiscard]] bool is_in_cluster(const Path& path) const override {
-    return is_on_seamfs_mount(path);
+    const auto entry = LocalEntry::open(path);
+    if (!entry) return false;
+    const auto status = query_status(*entry);
+    return status && is_seamfs_mount(*status);
   }
 
   Result<std::optional<EntryStatus>> get_status(const Path& path) override {
-    auto status = get_local_status(path);
+    const auto entry = LocalEntry::open(path);
+    auto status = entry ? get_local_status(*entry) : std::unexpected(entry.error());
     if (!status && status.error().code == ENOENT) return std::nullopt;
     return status;
   }
 
   Result<std::vector<std::string>> list_directory(const Path& path) override {
     std::vector<std::string> names;
+    const auto directory = LocalEntry::open_directory(path);
+    if (!directory && directory.error().code == ENOENT) return names;
+    SEAMFS_RETURN_IF_ERROR(directory);
     std::error_code error;
-    for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator();
-         entry.increment(error)) {
+    for (fs::directory_iterator entry(directory->get_descriptor_path(), error);
+         !error && entry != fs::directory_iterator(); entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
     errno = error.value();
-    if (error && errno != ENOENT) return make_system_error("list", path);
+    if (error) return make_system_error("list", path);
     return names;
   }
 
   Result<std::optional<std::string>> read_file(const Path& path) override {
-    const auto file = LocalFile::open(path, O_RDONLY);
+    const auto file = open_for_reading(path);
     if (!file && file.error().code == ENOENT) return std::nullopt;
     SEAMFS_RETURN_IF_ERROR(file);
     return (*file)->read_all();
   }
 
   Status write_document(const Path& path, std::string_view text) override {
-    return replace_file(path, text, 0644);
+    return replace_entry(path, text, 0644);
   }
 
   Status create_file(const Path& path, std::string_view bytes) override {
-    return replace_file(path, bytes, 0600);
+    return replace_entry(path, bytes, kPrivateFileMode);
   }
 
-  Status create_directories(const Path& path) override { return create_synced_directories(path); }
+  Status set_directory_access(const Path& path, const Access& access) override {
+    const auto directory = LocalEntry::create_directories(path, S_IRWXU);
+    SEAMFS_RETURN_IF_ERROR(directory);
+    return set_local_access(*directory, access);
+  }
 
   Status create_node(const Path& path, const Attributes& attributes) override {
+    const auto parent = LocalEntry::open_directory(path.parent_path());
+    SEAMFS_RETURN_IF_ERROR(parent);
+    const int directory = parent->get_descriptor();
+    const Path name = path.filename();
     const uint32_t type = attributes.mode & S_IFMT;
-    const auto old = get_local_status(path);
-    if (old && (old->attributes.mode & S_IFMT) == type) unlink(path.c_str());
+    if (struct stat old{}; fstatat(directory, name.c_str(), &old, AT_SYMLINK_NOFOLLOW) == 0 &&
+                           (old.st_mode & S_IFMT) == type) {
+      unlinkat(directory, name.c_str(), 0);
+    }
     if (S_ISLNK(type)) {
-      if (symlink(attributes.link_target.c_str(), path.c_str()) != 0) {
+      if (symlinkat(attributes.link_target.c_str(), directory, name.c_str()) != 0) {
         return make_system_error("create the link", path);
       }
-    } else if (mknod(path.c_str(), type | S_IRUSR | S_IWUSR, attributes.device_number) != 0) {
+    } else if (mknodat(directory, name.c_str(), type | kPrivateFileMode,
+                       attributes.device_number) != 0) {
       if (errno == EPERM) errno = ENOTSUP;  // Also for a device node, unless the user is root.
       return make_system_error("create the special file", path);
     }
-    return sync_directory(path.parent_path());
+    return parent->sync();
   }
 
   Status set_attributes(const Path& path, const Attributes& attributes) override {
-    const bool is_link = S_ISLNK(attributes.mode);
-    const FileDescriptor file(
-        attributes.has_contents() ? open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW) : -1);
-    if (has_failed(lchown(path.c_str(), geteuid() == 0 ? attributes.uid : -1, attributes.gid))) {
-      return make_system_error("change the owner of", path);
+    const auto entry = open_for_change(path, attributes.mode & S_IFMT);
+    SEAMFS_RETURN_IF_ERROR(entry);
+    // The new mode may deny reading.
+    const auto file = entry->reopen(attributes.has_contents() ? O_RDONLY : O_PATH);
+    SEAMFS_RETURN_IF_ERROR(
+        set_local_access(*entry, {attributes.uid, attributes.gid, get_permissions(attributes)}));
+    if (!S_ISLNK(attributes.mode)) {
+      SEAMFS_RETURN_IF_ERROR(set_local_extended_attributes(*entry, attributes));
     }
-    if (!is_link) {
-      SEAMFS_RETURN_IF_ERROR(write_user_attributes(path, attributes));
-      if (has_failed(chmod(path.c_str(), get_permissions(attributes)))) {
-        return make_system_error("change the mode of", path);
-      }
+    SEAMFS_RETURN_IF_ERROR(set_local_modification_time(*entry, attributes.modification_time_ns));
+    if (attributes.has_contents() && file && fsync(file->get_descriptor()) != 0) {
+      return make_system_error("sync", path);
     }
-    const Duration time(attributes.modification_time_ns);
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-    const std::array<timespec, 2> times{
-        {{.tv_nsec = UTIME_OMIT}, {seconds.count(), (time - seconds).count()}}};
-    if (has_failed(utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW))) {
-      return make_system_error("set the time of", path);
-    }
-    if (file.is_open() && fsync(file.get()) != 0) return make_system_error("sync", path);
     return {};
   }
 
   Status set_extended_attributes(const Path& path, const Attributes& attributes) override {
-    return write_user_attributes(path, attributes);
+    const auto entry = open_for_change(path, attributes.mode & S_IFMT);
+    SEAMFS_RETURN_IF_ERROR(entry);
+    return set_local_extended_attributes(*entry, attributes);
   }
 
   Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {
-    SEAMFS_RETURN_IF_ERROR(create_directories(path.parent_path()));
-    return LocalFile::open(path, O_RDWR | O_CREAT, 0644);
+    const auto parent = LocalEntry::create_directories(path.parent_path());
+    SEAMFS_RETURN_IF_ERROR(parent);
+    auto entry = parent->open_child(path.filename(), kCreateFlags, kPrivateFileMode);
+    if (!entry && entry.error().code == EEXIST) entry = parent->open_child(path.filename(), O_PATH);
+    SEAMFS_RETURN_IF_ERROR(entry);
+    return LocalFile::open(*entry, O_RDWR);
   }
 
   Result<std::unique_ptr<SourceFile>> open_file(const Path& path) override {
-    auto file = LocalFile::open(path, O_RDONLY);
+    auto file = open_for_reading(path);
     SEAMFS_RETURN_IF_ERROR(file);
     SEAMFS_RETURN_IF_ERROR((*file)->check_holes_visible());
     return file;
@@ -142,23 +194,10 @@ class LocalStore : public Store {
   Result<std::unique_ptr<CopyData>> open_copy(const Path& path, Manifest& manifest,
                                               CopyAccess access,
                                               uint64_t /*expected_size*/) override {
-    auto file = access == CopyAccess::kRead ? LocalFile::open(path, O_RDONLY)
+    auto file = access == CopyAccess::kRead ? open_for_reading(path)
                                             : open_for_writing(path, manifest.attributes);
     SEAMFS_RETURN_IF_ERROR(file);
     return make_in_place_copy(std::move(*file), {.checks_writes = false});
-  }
-
- private:
-  static Result<std::unique_ptr<LocalFile>> open_for_writing(const Path& path,
-                                                             const Attributes& attributes) {
-    const uint32_t mode = get_initial_permissions(attributes);
-    auto file = LocalFile::open(path, O_RDWR | O_CREAT, mode);
-    if (!file && file.error().code == EACCES && chmod(path.c_str(), mode) == 0) {
-      file = LocalFile::open(path, O_RDWR);
-    }
-    SEAMFS_RETURN_IF_ERROR(file);
-    SEAMFS_RETURN_IF_ERROR(sync_directory(path.parent_path()));
-    return file;
   }
 };
 

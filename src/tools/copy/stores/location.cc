@@ -29,8 +29,13 @@ size_t find_cluster_separator(const std::string& text) {
 }
 
 Result<std::shared_ptr<Store>> open_store(const LocationName& name) {
-  if (name.kind == LocationName::Kind::kCluster) return connect_cluster_store(name.store_name);
-  if (name.kind == LocationName::Kind::kS3) return make_s3_store(name.store_name);
+  const Path named_directory = name.has_trailing_slash ? name.path : name.path.parent_path();
+  if (name.kind == LocationName::Kind::kCluster) {
+    return connect_cluster_store(name.store_name, named_directory);
+  }
+  if (name.kind == LocationName::Kind::kS3) {
+    return make_s3_store(name.store_name, name.path, name.has_trailing_slash);
+  }
   return make_local_store();
 }
 
@@ -45,6 +50,12 @@ Result<LocationName> LocationName::parse(const std::string& text) {
     name.kind = Kind::kS3;
     name.store_name = text.substr(kS3Prefix.size(), end - kS3Prefix.size());
     name.path = text.substr(end);
+    // S3 does not normalize a key, so the normal path would name another object.
+    if (name.path.native() != name.path.lexically_normal().native() ||
+        text.substr(end).contains("//")) {
+      return make_error(EINVAL, R"({} has an empty, "." or ".." component in its key)",
+                        quote_bytes(text));
+    }
   } else if (const size_t index = find_cluster_separator(text); index != std::string::npos) {
     name.kind = Kind::kCluster;
     name.store_name = fs::absolute(text.substr(0, index), error).lexically_normal();

@@ -3,11 +3,28 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <random>
+
 #include "shared/common/escape.h"
 
 namespace seamfs::copy {
 
+Result<RangeSet> find_damaged_blocks(CopyData& data, Piece& piece, const SegmentRecord& record) {
+  auto blocks = data.read_available_blocks(piece, record);
+  SEAMFS_RETURN_IF_ERROR(blocks);
+  insert_ranges(
+      find_differences(piece, record.contents.crop(piece.range), data.get_traits().has_exact_holes),
+      *blocks);
+  return blocks;
+}
+
 std::string Location::quote() const { return quote_bytes(store->get_location(path)); }
+
+Result<DirectoryNames> Store::list_source_directory(const Path& path) {
+  auto names = list_directory(path);
+  SEAMFS_RETURN_IF_ERROR(names);
+  return DirectoryNames{std::move(*names)};
+}
 
 Status Store::create_hard_link(const Path& /*path*/, const Path& link_path) {
   return make_error(ENOTSUP, "{} cannot be a hard link", quote_bytes(get_location(link_path)));
@@ -39,6 +56,12 @@ std::unexpected<Error> make_foreign_file_error(const Location& file) {
                     file.quote());
 }
 
+Status check_file_type(const Path& path, uint32_t mode, uint32_t expected_mode) {
+  if ((mode & S_IFMT) == (expected_mode & S_IFMT)) return {};
+  return make_error(ESTALE, "{} has mode={:o}, expected the file type {:o}",
+                    quote_bytes(path.native()), mode, expected_mode & S_IFMT);
+}
+
 bool is_same_node(const Attributes& first, const Attributes& second) {
   return (first.mode & S_IFMT) == (second.mode & S_IFMT) &&
          first.link_target == second.link_target && first.device_number == second.device_number;
@@ -50,8 +73,22 @@ uint32_t get_permissions(const Attributes& attributes) {
   return attributes.mode & (has_owner ? ALLPERMS : ACCESSPERMS | S_ISVTX);
 }
 
-uint32_t get_initial_permissions(const Attributes& attributes) {
-  return (attributes.mode & (S_IRUSR | S_IRGRP | S_IROTH)) | S_IRUSR | S_IWUSR;
+bool is_world_readable(uint32_t mode) { return (mode & S_IRGRP) != 0 && (mode & S_IROTH) != 0; }
+
+Access get_initial_file_access(const Attributes& attributes) {
+  return {std::nullopt, attributes.gid,
+          (attributes.mode & (S_IRGRP | S_IROTH)) | S_IRUSR | S_IWUSR};
+}
+
+Access get_initial_directory_access(const Attributes& attributes, const Attributes& current) {
+  const uint32_t allowed_bits = current.mode | S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH | S_ISVTX;
+  return {std::nullopt, attributes.gid, (get_permissions(attributes) & allowed_bits) | S_IRWXU};
+}
+
+const std::string& get_run_id() {
+  static const std::string kRunId =
+      fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()());
+  return kRunId;
 }
 
 }  // namespace seamfs::copy

@@ -25,6 +25,17 @@ struct EntryStatus {
   int64_t change_time_ns = 0;
 };
 
+struct Access {
+  std::optional<uint32_t> uid;  // Only root sets it. An absent ID stays as it is.
+  std::optional<uint32_t> gid;
+  uint32_t permissions = 0;
+};
+
+struct DirectoryNames {
+  std::vector<std::string> names;
+  std::vector<Error> omissions;  // One for each entry that no path can name.
+};
+
 struct ChangeList {
   RangeSet ranges;  // Aligned to the requested unit. They include all bytes that were written.
   uint64_t removed_offset = kMaxFileBytes;  // From here on, bytes may have become holes.
@@ -45,6 +56,9 @@ class SourceFile {
   virtual Status read(Piece& piece) = 0;
   // Makes the writes that other nodes have cached visible to the calls above.
   virtual Status save_writes() { return {}; }
+  // Returns nothing unless --salvage has met damage so far, and else the ranges that may lack bytes
+  // for that reason.
+  [[nodiscard]] virtual std::optional<RangeSet> list_damage() const { return std::nullopt; }
 };
 
 // The bytes of a copy.
@@ -75,6 +89,8 @@ class CopyData {
   }
   // As SourceFile::read(), from the storage and not from a cache. `record` is the stored one.
   virtual Status read(Piece& piece, const SegmentRecord& record) = 0;
+  // As read(), but the blocks that the storage has lost become holes. Returns those blocks.
+  virtual Result<RangeSet> read_available_blocks(Piece& piece, const SegmentRecord& record) = 0;
   // Stores `ranges` of `piece`, which `contents` describes, and returns the bytes sent.
   // `may_exist` is true if an interrupted run may have stored them.
   virtual Result<uint64_t> write(const Piece& piece, const RangeSet& ranges,
@@ -89,6 +105,9 @@ class CopyData {
   // Deletes what assemble() has made redundant. Call it once that manifest is stored.
   virtual Status delete_staged_data() { return {}; }
 };
+
+// Reads `piece`, and returns the blocks that are unreadable or differ from `record`.
+Result<RangeSet> find_damaged_blocks(CopyData& data, Piece& piece, const SegmentRecord& record);
 
 enum class CopyAccess {
   kRead,
@@ -124,10 +143,14 @@ class Store {
   [[nodiscard]] virtual bool is_file_system() const { return true; }
   [[nodiscard]] virtual uint64_t get_max_file_bytes() const { return kMaxFileBytes; }
 
-  // Does not follow a final symbolic link. Returns nothing if `path` does not exist.
+  // No method follows a symbolic link below the path that the command line names.
+
+  // Returns nothing if `path` does not exist.
   virtual Result<std::optional<EntryStatus>> get_status(const Path& path) = 0;
   // Returns no names if `path` does not exist.
   virtual Result<std::vector<std::string>> list_directory(const Path& path) = 0;
+  // As list_directory(), for a directory that other programs may have filled.
+  virtual Result<DirectoryNames> list_source_directory(const Path& path);
   virtual Result<std::optional<std::string>> read_file(const Path& path) = 0;
 
   // These are durable when they return, and create the missing parent directories.
@@ -136,7 +159,9 @@ class Store {
   virtual Status write_document(const Path& path, std::string_view text) = 0;
   // Atomic. Only the owner can read the new file.
   virtual Status create_file(const Path& path, std::string_view bytes) = 0;
-  virtual Status create_directories(const Path& path) = 0;
+  // Creates a missing directory for its owner alone, and then sets what the user may of `access`.
+  // That change is durable with the directory's next one.
+  virtual Status set_directory_access(const Path& path, const Access& access) = 0;
   // Creates a symbolic link or a special file, and replaces an existing one of its type. Fails with
   // ENOTSUP if only a manifest can hold that special file.
   virtual Status create_node(const Path& path, const Attributes& attributes) = 0;
@@ -171,13 +196,28 @@ bool is_same_cluster_directory(const Location& first, const Location& second);
 
 std::unexpected<Error> make_foreign_file_error(const Location& file);
 
+// Fails with ESTALE unless `mode`, which `path` has, and `expected_mode` have one file type.
+Status check_file_type(const Path& path, uint32_t mode, uint32_t expected_mode);
+
 // False for the extended attributes that belong to one machine, such as ACLs and security labels.
 inline bool is_copied_attribute(std::string_view name) { return name.starts_with("user."); }
 // True if two symbolic links or special files have the same type, target and device number.
 bool is_same_node(const Attributes& first, const Attributes& second);
 // Returns the permission bits that a copy gets. It has no set-ID bit without its owner.
 uint32_t get_permissions(const Attributes& attributes);
-// Returns those of a copy that is still being written.
-uint32_t get_initial_permissions(const Attributes& attributes);
+// True if the mode lets all users read, so that the owner and the group make no difference.
+bool is_world_readable(uint32_t mode);
+// These return the access to a copy that is still being written, whose source has `attributes`.
+// Those who can read the source can read it. `current` describes an existing directory.
+Access get_initial_file_access(const Attributes& attributes);
+Access get_initial_directory_access(const Attributes& attributes, const Attributes& current);
+
+// True if a read of a file system has failed because the stored bytes are lost or corrupt.
+inline bool is_damage_error(const Error& error) {
+  return error.code == EIO || error.code == EBADMSG || error.code == EUCLEAN ||
+         error.code == ENODATA;
+}
+// Returns a string that differs for each process. A token with it proves nothing to a later run.
+const std::string& get_run_id();
 
 }  // namespace seamfs::copy

@@ -37,6 +37,9 @@ Result<std::unique_ptr<Destination>> Destination::open(const Location& file,
                                                        Context& context) {
   auto destination = std::make_unique<Destination>(file, context);
   SEAMFS_RETURN_IF_ERROR(destination->check_size_limit(attributes.size));
+  if (context.options.repairs_destination) {
+    SEAMFS_RETURN_IF_ERROR(destination->directory_.repair_manifest(source_identity));
+  }
   SEAMFS_RETURN_IF_ERROR(destination->take_lock());
   SEAMFS_RETURN_IF_ERROR(destination->set_manifest_lock(F_WRLCK));
   SEAMFS_RETURN_IF_ERROR(destination->check_ownership(origin, source_identity, attributes));
@@ -326,7 +329,7 @@ Status Destination::crop_record(uint64_t segment_offset, uint64_t offset) {
     const auto keep_piece = [&](size_t index) -> Status {
       const BufferPool::Lease buffer = context_.buffers.acquire();
       Piece piece{pieces[index], buffer.get()};
-      SEAMFS_RETURN_IF_ERROR(data_->read(piece, *record));
+      SEAMFS_RETURN_IF_ERROR(data_->read_available_blocks(piece, *record));
       return keep_bytes(piece, record->contents.find_intact_ranges(piece));
     };
     SEAMFS_RETURN_IF_ERROR(run_in_parallel(pieces.size(), context_.options.job_count, keep_piece));
@@ -347,6 +350,7 @@ Status Destination::commit(Manifest manifest) {
   manifest_.attributes = std::move(manifest.attributes);
   manifest_.segment_digests = std::move(manifest.segment_digests);
   manifest_.token = std::move(manifest.token);
+  manifest_.is_salvaged = manifest.is_salvaged;
   is_uncertain_ = needs_verification_ = false;
   replaced_bytes_.reset();
   return stays_complete ? directory_.save_manifest(manifest_) : save_manifest(State::kSaved);

@@ -26,13 +26,6 @@ Status copy_node(const Location& node, const Attributes& attributes, const Attri
   return store.set_attributes(node.path, attributes);
 }
 
-// Lets the owner add entries to a directory that an earlier run has made read-only.
-Status make_writable(const Location& directory, Attributes attributes) {
-  if ((attributes.mode & S_IRWXU) == S_IRWXU) return {};
-  attributes.mode |= S_IRWXU;
-  return directory.store->set_attributes(directory.path, attributes);
-}
-
 Result<DirectoryManifest> create_first_manifest(const Location& directory) {
   auto names = directory.store->list_directory(directory.path);
   SEAMFS_RETURN_IF_ERROR(names);
@@ -56,20 +49,23 @@ bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
          (entry->second.mode & S_IFMT) != (attributes.mode & S_IFMT);
 }
 
-Result<DirectoryManifest> prepare_directory(const Location& destination) {
+Result<DirectoryManifest> prepare_directory(const Location& destination,
+                                            const Attributes& attributes) {
   Store& store = *destination.store;
   const auto status = store.get_status(destination.path);
   SEAMFS_RETURN_IF_ERROR(status);
   if (*status && !S_ISDIR((*status)->attributes.mode)) {
     return make_error(ENOTDIR, "{} exists and is not a directory", destination.quote());
   }
-  if (!*status) SEAMFS_RETURN_IF_ERROR(store.create_directories(destination.path));
+  const Access access =
+      get_initial_directory_access(attributes, *status ? (*status)->attributes : Attributes{});
+  if (!*status) SEAMFS_RETURN_IF_ERROR(store.set_directory_access(destination.path, access));
   const auto old_manifest = load_directory_manifest(destination);
   SEAMFS_RETURN_IF_ERROR(old_manifest);
   auto manifest = *old_manifest ? **old_manifest : create_first_manifest(destination);
   SEAMFS_RETURN_IF_ERROR(manifest);
   if (*status && manifest->owns_directory) {
-    SEAMFS_RETURN_IF_ERROR(make_writable(destination, (*status)->attributes));
+    SEAMFS_RETURN_IF_ERROR(store.set_directory_access(destination.path, access));
   }
   return manifest;
 }
@@ -77,7 +73,7 @@ Result<DirectoryManifest> prepare_directory(const Location& destination) {
 Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
                                                 const Location& destination, Progress& progress) {
   Store& store = *destination.store;
-  const auto old_manifest = prepare_directory(destination);
+  const auto old_manifest = prepare_directory(destination, source.attributes);
   SEAMFS_RETURN_IF_ERROR(old_manifest);
   auto manifest = old_manifest;
   manifest->attributes = source.attributes;

@@ -10,8 +10,9 @@ bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
                     const Attributes& attributes);
 
 // Creates the directory `destination` if necessary, and returns its manifest. That of a new one has
-// no attributes yet.
-Result<DirectoryManifest> prepare_directory(const Location& destination);
+// no attributes yet. `attributes` are those of the source.
+Result<DirectoryManifest> prepare_directory(const Location& destination,
+                                            const Attributes& attributes);
 
 // Creates the copy of a directory with its symbolic links and special files, and stores its
 // manifest. Reports those that it cannot create to `progress`.

@@ -46,6 +46,8 @@ class CopyPass {
     SEAMFS_RETURN_IF_ERROR(segments);
     SEAMFS_RETURN_IF_ERROR(copy_segments(*segments));
     if (context_.options.shard_count > 0) return false;
+    next_.is_salvaged = source_.list_damage().has_value();
+    if (next_.is_salvaged) next_.attributes.is_sealed = false;
     const bool is_unchanged =
         was_saved && has_same_attributes && next_.compute_digest() == old_.compute_digest();
     SEAMFS_RETURN_IF_ERROR(destination_.commit(std::move(next_)));

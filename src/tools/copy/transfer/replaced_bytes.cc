@@ -76,6 +76,10 @@ class UndoneFile : public SourceFile {
     return changes;
   }
 
+  [[nodiscard]] std::optional<RangeSet> list_damage() const override {
+    return base_->list_damage();
+  }
+
   Status read(Piece& piece) override {
     SEAMFS_RETURN_IF_ERROR(base_->read(piece));
     for (const auto& [offset, replaced] : find_ranges(piece.range)) {

@@ -1,5 +1,6 @@
 #include "tools/copy/transfer/segment_copier.h"
 
+#include "shared/common/survey_layout.h"
 #include "tools/copy/transfer/parallel.h"
 
 namespace seamfs::copy {
@@ -59,6 +60,8 @@ Result<Contents> SegmentCopier::run() {
         tasks->size(), job_count, [&](size_t index) { return read_back((*tasks)[index].range); }));
   }
   if (record_.contents != old_record_.contents) SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+  // The next run reads a damaged segment again, and so reports the damage or finds it gone.
+  if (source_.list_damage().value_or(RangeSet()).overlaps(segment_)) record_.token.clear();
   SEAMFS_RETURN_IF_ERROR(update_copy_token());
   SEAMFS_RETURN_IF_ERROR(destination_.save_record(segment_.begin, record_));
   return std::move(record_.contents);
@@ -161,6 +164,7 @@ Status SegmentCopier::copy_piece(PieceTask& task) {
   task.is_written = !ranges->empty();
   if (task.is_written) {
     SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+    insert_ranges(*ranges, piece.written);  // With the holes of unreadable blocks, as zeros.
     const bool may_exist = destination_.is_uncertain() && !task.is_damaged;
     const auto byte_count = data_.write(piece, *ranges, contents, may_exist, context_.limiter);
     SEAMFS_RETURN_IF_ERROR(byte_count);
@@ -206,10 +210,16 @@ Result<RangeSet> SegmentCopier::prepare_in_place(const PieceTask& task, const Pi
   }
 
   OwnedPiece old(task.may_have_unrecorded_bytes ? piece.range : replaced_blocks.get_bounds());
-  SEAMFS_RETURN_IF_ERROR(data_.read(old.piece, old_record_));
+  const auto unreadable_blocks = data_.read_available_blocks(old.piece, old_record_);
+  SEAMFS_RETURN_IF_ERROR(unreadable_blocks);
   for (const ByteRange hole : piece.written.list_gaps(old.piece.range)) {
     if (!is_hole(old.piece, hole, traits_.has_exact_holes)) return request_rewind(hole.begin);
+    const auto unreadable = unreadable_blocks->find_first(hole);
+    if (unreadable && traits_.has_exact_holes) return request_rewind(unreadable->begin);
   }
+  // A disk replaces a bad sector only if all of it is written.
+  insert_ranges(*unreadable_blocks, ranges);
+  if (!replaced_blocks.empty()) SEAMFS_RETURN_IF_ERROR(check_overwrite(old.piece, piece));
   for (const ByteRange block : list_units(piece.written, kBlockBytes, old.piece.range)) {
     for (const ByteRange range : piece.written.list_ranges(block)) {
       for (const ByteRange stored : old.piece.written.list_ranges(range)) {
@@ -227,15 +237,13 @@ Result<RangeSet> SegmentCopier::prepare_upload(PieceTask& task, const Piece& pie
   const RangeSet replaced_blocks = list_replaced_blocks(piece, contents);
   if (traits_.is_readable && may_be_damaged_ && !recorded.written.empty()) {
     OwnedPiece old(piece.range.intersect({0, old_record_.end}));
-    const Status status = data_.read(old.piece, old_record_);
-    if (!status && status.error().code == ENOENT) return piece.written;
-    SEAMFS_RETURN_IF_ERROR(status);
+    SEAMFS_RETURN_IF_ERROR(data_.read_available_blocks(old.piece, old_record_));
     SEAMFS_RETURN_IF_ERROR(keep_blocks(old.piece, replaced_blocks));
     task.is_damaged = !old.piece.written.contains(old.piece.range) ||
                       !find_differences(old.piece, recorded, /*has_exact_holes=*/false).empty();
   } else if (traits_.is_readable && !replaced_blocks.empty()) {
     OwnedPiece old(replaced_blocks.get_bounds());
-    SEAMFS_RETURN_IF_ERROR(data_.read(old.piece, old_record_));
+    SEAMFS_RETURN_IF_ERROR(data_.read_available_blocks(old.piece, old_record_));
     SEAMFS_RETURN_IF_ERROR(keep_blocks(old.piece, replaced_blocks));
   }
   const bool has_same_length = piece.range.end <= old_record_.end;
@@ -243,6 +251,29 @@ Result<RangeSet> SegmentCopier::prepare_upload(PieceTask& task, const Piece& pie
   const bool is_record_reliable =
       !task.is_damaged && (traits_.is_readable || !destination_.is_uncertain());
   return has_same_length && is_record_reliable && recorded == contents ? RangeSet{} : piece.written;
+}
+
+// Otherwise each retry would keep the same bytes again before the write fails.
+Status SegmentCopier::check_overwrite(const Piece& old_piece, const Piece& piece) const {
+  const Location& file = destination_.get_location();
+  if (!file.store->is_cluster()) return {};
+  const auto status = file.store->get_status(file.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!*status || !(*status)->attributes.is_write_once) return {};
+  const auto& attributes = (*status)->attributes.extended_attributes;
+  const auto survey = attributes.find(std::string(kSurveyAttributeName));
+  const uint64_t header_bytes =
+      survey == attributes.end()
+          ? 0
+          : parse_survey_layout(survey->second).value_or(SurveyLayout()).header_bytes;
+  for (const ByteRange range : old_piece.written.list_ranges({header_bytes, kMaxFileBytes})) {
+    if (old_piece.get_string(range) == piece.get_string(range)) continue;
+    return make_error(EPERM,
+                      "{} is write-once, and its source has other bytes within offset={} "
+                      "length={}; see `seamfs unprotect`",
+                      file.quote(), range.begin, range.size());
+  }
+  return {};
 }
 
 Status SegmentCopier::keep_blocks(const Piece& old_piece, const RangeSet& blocks) {
@@ -254,8 +285,7 @@ Status SegmentCopier::keep_blocks(const Piece& old_piece, const RangeSet& blocks
 Result<RangeSet> SegmentCopier::find_stored_differences(ByteRange range) {
   const BufferPool::Lease buffer = context_.buffers.acquire();
   Piece piece{range, buffer.get()};
-  SEAMFS_RETURN_IF_ERROR(data_.read(piece, record_));
-  return find_differences(piece, record_.contents.crop(range), traits_.has_exact_holes);
+  return find_damaged_blocks(data_, piece, record_);
 }
 
 Status SegmentCopier::read_back(ByteRange range) {

@@ -34,6 +34,8 @@ class SegmentCopier {
   Result<RangeSet> prepare_upload(PieceTask& task, const Piece& piece, const Contents& contents);
   // Returns the blocks in which `piece` does not have all recorded bytes.
   [[nodiscard]] RangeSet list_replaced_blocks(const Piece& piece, const Contents& contents) const;
+  // Fails if the copy is write-once and would refuse `piece` in place of `old_piece`.
+  [[nodiscard]] Status check_overwrite(const Piece& old_piece, const Piece& piece) const;
   Status keep_blocks(const Piece& old_piece, const RangeSet& blocks);
   // Returns where the stored bytes of `range` differ from `record_`.
   Result<RangeSet> find_stored_differences(ByteRange range);

@@ -3,6 +3,7 @@
 #include "shared/common/escape.h"
 #include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/hard_links.h"
+#include "tools/copy/transfer/record_recovery.h"
 #include "tools/copy/transfer/replaced_bytes.h"
 
 namespace seamfs::copy {
@@ -24,7 +25,10 @@ class CopiedFile : public SourceFile {
     auto data = file_.store->open_copy(file_.path, manifest_, CopyAccess::kRead, 0);
     SEAMFS_RETURN_IF_ERROR(data);
     data_ = std::move(*data);
-    if (is_salvaging()) manifest_.attributes.is_sealed = false;
+    if (const Status status = check_file_privileges(file_, manifest_.attributes); !status) {
+      context_.progress.report_failure(file_.quote(), status.error());
+      manifest_.attributes.mode &= ~(S_ISUID | S_ISGID);
+    }
     if (manifest_.state == Manifest::State::kUpdating) return add_unlisted_segments();
     const auto size = data_->get_size();
     SEAMFS_RETURN_IF_ERROR(size);
@@ -38,7 +42,15 @@ class CopiedFile : public SourceFile {
   }
 
   Result<EntryStatus> get_status() override {
-    return EntryStatus{manifest_.attributes, get_identity(), get_file_token()};
+    EntryStatus status{manifest_.attributes, get_identity(), get_file_token()};
+    status.attributes.mode = S_IFREG | (status.attributes.mode & ALLPERMS);
+    if (list_damage()) status.attributes.is_sealed = false;  // The lost bytes can be written again.
+    return status;
+  }
+
+  [[nodiscard]] std::optional<RangeSet> list_damage() const override {
+    const std::lock_guard lock(damage_mutex_);
+    return damage_;
   }
 
   Result<ChangeList> list_changes(ByteRange range, const std::string& token,
@@ -49,8 +61,10 @@ class CopiedFile : public SourceFile {
       const auto record = get_record(range.begin);
       SEAMFS_RETURN_IF_ERROR(record);
       data = (*record)->contents.written;
-      changes.token = fmt::format("{:016x}-{:016x}", (*record)->contents.compute_digest(),
-                                  compute_checksum((*record)->token));
+      // A run that salvages clears the token of a damaged segment, which release 0.4.0 did not.
+      changes.token =
+          fmt::format("{}{:016x}-{:016x}", is_salvaging() ? "intact-" : "",
+                      (*record)->contents.compute_digest(), compute_checksum((*record)->token));
     }
     if (changes.token == token) return changes;
     changes.removed_offset = 0;
@@ -70,18 +84,20 @@ class CopiedFile : public SourceFile {
     const auto record = get_record(piece.range.begin);
     SEAMFS_RETURN_IF_ERROR(record);
     Contents contents = (*record)->contents.crop(piece.range);
-    SEAMFS_RETURN_IF_ERROR(data_->read(piece, **record));
-    const bool has_exact_holes = data_->get_traits().has_exact_holes;
-    for (const ByteRange block :
-         list_units(find_differences(piece, contents, has_exact_holes), kBlockBytes, piece.range)) {
-      if (!is_salvaging()) {
-        return make_mismatch_error(fmt::format("offset={} length={}", block.begin, block.size()));
-      }
-      if (contents.is_block_contained(piece, block)) continue;
-      fmt::print(stderr, "seamfs: {}: the damaged offset={} length={} becomes a hole\n",
-                 file_.quote(), block.begin, block.size());
+    const auto unreadable_blocks = data_->read_available_blocks(piece, **record);
+    SEAMFS_RETURN_IF_ERROR(unreadable_blocks);
+    RangeSet blocks = find_differences(piece, contents, data_->get_traits().has_exact_holes);
+    insert_ranges(*unreadable_blocks, blocks);
+    for (const ByteRange block : list_units(blocks, kBlockBytes, piece.range)) {
+      const std::string_view state = unreadable_blocks->overlaps(block) ? "unreadable" : "damaged";
+      const std::string detail =
+          fmt::format("the {} offset={} length={}", state, block.begin, block.size());
+      if (!is_salvaging()) return make_mismatch_error(detail);
+      // A hole has the same checksum as written zeros.
+      const bool is_lost = unreadable_blocks->overlaps(block) && contents.written.overlaps(block);
+      if (!is_lost && contents.is_block_contained(piece, block)) continue;
+      report_damage(detail + " becomes a hole", block);
       contents.written.erase(block);
-      count_salvage();
     }
     piece.written = std::move(contents.written);
     piece.fill_holes();
@@ -92,8 +108,8 @@ class CopiedFile : public SourceFile {
   [[nodiscard]] bool is_salvaging() const { return context_.options.salvages_source; }
 
   [[nodiscard]] std::string get_file_token() const {
-    // The records of an interrupted copy change without its manifest.
-    if (manifest_.state == Manifest::State::kUpdating) return open_time_;
+    // The records of an interrupted copy change without its manifest, and so does the damage.
+    if (manifest_.state == Manifest::State::kUpdating || is_salvaging()) return open_time_;
     return fmt::format("{:016x}-{:016x}", manifest_.compute_digest(),
                        compute_checksum(manifest_.token));
   }
@@ -105,20 +121,28 @@ class CopiedFile : public SourceFile {
                       detail, directory_.get_location().quote());
   }
 
-  void count_salvage() {
-    if (!is_salvaged_.exchange(true)) ++context_.progress.salvaged_file_count;
+  void report_damage(const std::string& text, ByteRange range = {}) {
+    fmt::print(stderr, "seamfs: {}: {}\n", file_.quote(), escape_message(text));
+    const std::lock_guard lock(damage_mutex_);
+    if (!damage_) {
+      damage_.emplace();
+      ++context_.progress.salvaged_file_count;
+    }
+    damage_->insert(range);
   }
 
   Status add_unlisted_segments() {
-    count_salvage();
+    report_damage("it has no finished manifest, so it may lack bytes and attributes");
     auto segments = directory_.list_records();
     SEAMFS_RETURN_IF_ERROR(segments);
     segments_ = std::move(*segments);
     for (const ByteRange segment : list_units(segments_, kSegmentBytes)) {
       if (segment.end <= manifest_.attributes.size) continue;
-      const auto record = get_record(segment.begin);
-      SEAMFS_RETURN_IF_ERROR(record);
-      manifest_.attributes.size = std::max(manifest_.attributes.size, (*record)->end);
+      const auto record = directory_.load_record(segment.begin);
+      if (!record && !is_unusable_document(record.error())) return std::unexpected(record.error());
+      const auto end = record ? record->end : data_->get_size();
+      SEAMFS_RETURN_IF_ERROR(end);
+      manifest_.attributes.size = std::max(manifest_.attributes.size, end->value_or(0));
     }
     return {};
   }
@@ -128,6 +152,13 @@ class CopiedFile : public SourceFile {
     const uint64_t index = offset / kSegmentBytes;
     if (const auto entry = records_.find(index); entry != records_.end()) return entry->second;
     auto record = directory_.load_checked_record(offset, manifest_);
+    if (!record && is_salvaging() && is_unusable_document(record.error())) {
+      const ByteRange segment = get_unit_range(offset, kSegmentBytes);
+      report_damage(record.error().message + "; the bytes that no checksum confirms become holes",
+                    segment);
+      record = recover_record(directory_, manifest_, *data_,
+                              segment.intersect({0, manifest_.attributes.size}));
+    }
     SEAMFS_RETURN_IF_ERROR(record);
     if (records_.size() == kMaxCachedRecordCount) records_.clear();
     return records_[index] = std::make_shared<const SegmentRecord>(std::move(*record));
@@ -141,29 +172,60 @@ class CopiedFile : public SourceFile {
   RangeSet segments_;
   const std::string open_time_ =
       std::to_string(std::chrono::system_clock::now().time_since_epoch().count());
-  std::atomic<bool> is_salvaged_ = false;
+  mutable std::mutex damage_mutex_;
+  std::optional<RangeSet> damage_;
   std::mutex mutex_;
   std::map<uint64_t, std::shared_ptr<const SegmentRecord>> records_;
 };
 
+// As ManifestDirectory::load_manifest(), but --salvage rebuilds one that is damaged or lost.
+Result<std::optional<Manifest>> load_source_manifest(const Location& file, bool needs_manifest,
+                                                     const CopyOptions& options) {
+  const ManifestDirectory directory(file);
+  auto manifest = directory.load_manifest();
+  if (!options.salvages_source) return manifest;
+  if (!manifest && is_unusable_document(manifest.error())) {
+    fmt::print(stderr, "seamfs: {}\n", escape_message(manifest.error().message));
+    return directory.rebuild_manifest();
+  }
+  if (!manifest || *manifest || !needs_manifest) return manifest;
+  const auto records = directory.list_records();
+  SEAMFS_RETURN_IF_ERROR(records);
+  if (records->empty()) return std::nullopt;
+  return directory.rebuild_manifest();
+}
+
+// A cluster has the holes and the seal itself, and applications may continue a restored file.
+Result<bool> is_plain_cluster_file(const Location& file, const Manifest& manifest,
+                                   const CopyOptions& options) {
+  const bool is_interrupted = manifest.state == Manifest::State::kUpdating;
+  if (!file.store->is_cluster()) return false;
+  if (!is_interrupted && !options.salvages_source) return true;
+  const auto status = file.store->get_status(file.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!*status) return true;
+  if (!is_interrupted) return (*status)->stamp != manifest.copy_stamp;
+  // The manifest may be that of a deleted file. A copy gets its first byte after its identity.
+  return manifest.copy_identity.empty() ? (*status)->attributes.size > 0
+                                        : (*status)->identity != manifest.copy_identity;
+}
+
 Result<std::unique_ptr<SourceFile>> open_current_state(const Location& file, bool needs_manifest,
                                                        Context& context) {
-  auto manifest = ManifestDirectory(file).load_manifest();
+  auto manifest = load_source_manifest(file, needs_manifest, context.options);
   SEAMFS_RETURN_IF_ERROR(manifest);
   if (!*manifest && needs_manifest) {
     return make_error(ENOENT,
                       "it was not copied, or its manifest with its holes is missing. Copy it by "
                       "itself to take it as a plain file");
   }
-  const bool is_interrupted = *manifest && (*manifest)->state == Manifest::State::kUpdating;
-  if (is_interrupted && !context.options.salvages_source) {
+  const auto is_plain = *manifest ? is_plain_cluster_file(file, **manifest, context.options) : true;
+  SEAMFS_RETURN_IF_ERROR(is_plain);
+  if (*is_plain) return file.store->open_file(file.path);
+  if ((*manifest)->state == Manifest::State::kUpdating && !context.options.salvages_source) {
     return make_error(EBUSY,
                       "it is a copy that was interrupted or is being updated. Finish that copy, or "
                       "pass --salvage to get what has arrived");
-  }
-  // A cluster has the holes and the seal itself, and applications may continue a restored file.
-  if (!*manifest || (file.store->is_cluster() && !is_interrupted)) {
-    return file.store->open_file(file.path);
   }
   auto source = std::make_unique<CopiedFile>(file, std::move(**manifest), context);
   SEAMFS_RETURN_IF_ERROR(source->open());

@@ -16,7 +16,8 @@ Result<std::optional<Attributes>> find_entry(const Location& location) {
   return std::nullopt;
 }
 
-Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests) {
+Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests,
+                                      bool is_salvaging) {
   Store& store = *directory.store;
   const auto status = store.get_status(directory.path);
   SEAMFS_RETURN_IF_ERROR(status);
@@ -25,15 +26,21 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
   }
   DirectoryListing listing{.attributes = (*status)->attributes,
                            .inode_number = (*status)->inode_number};
-  const auto stored_names = store.list_directory(directory.path);
+  const auto stored_names = store.list_source_directory(directory.path);
   SEAMFS_RETURN_IF_ERROR(stored_names);
-  std::set<std::string> names(stored_names->begin(), stored_names->end());
+  std::set<std::string> names(stored_names->names.begin(), stored_names->names.end());
+  listing.omissions = stored_names->omissions;
   listing.has_reserved_name = names.erase(std::string(kManifestDirectoryName)) > 0;
   if (listing.has_reserved_name && uses_manifests) {
     const auto manifest_names = store.list_directory(get_manifest_root(directory.path));
     SEAMFS_RETURN_IF_ERROR(manifest_names);
     names.insert(manifest_names->begin(), manifest_names->end());
     auto manifest = load_directory_manifest(directory);
+    if (!manifest && is_salvaging && is_unusable_document(manifest.error())) {
+      listing.manifest_error = std::exchange(manifest, std::nullopt).error();
+      listing.recorded_names.insert(manifest_names->begin(), manifest_names->end());
+      if (!store.is_file_system()) listing.attributes.mode = S_IFDIR | S_IRWXU;
+    }
     SEAMFS_RETURN_IF_ERROR(manifest);
     listing.has_manifest = manifest->has_value();
     if (*manifest) {

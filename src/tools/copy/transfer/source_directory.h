@@ -12,6 +12,8 @@ Result<std::optional<Attributes>> find_entry(const Location& location);
 struct DirectoryListing {
   Attributes attributes;
   std::map<std::string, Attributes> entries;  // Excludes the manifests.
+  std::vector<Error> omissions;               // As DirectoryNames::omissions.
+  std::optional<Error> manifest_error;        // Of the manifest that was skipped.
   uint64_t inode_number = 0;
   bool has_manifest = false;
   bool is_owned_by_copy = false;         // As DirectoryManifest::owns_directory.
@@ -20,8 +22,9 @@ struct DirectoryListing {
 };
 
 // With `uses_manifests`, the result includes the entries that manifests name, even if they are
-// missing, and the recorded attributes of the directory.
-Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests);
+// missing, and the recorded attributes of the directory. `is_salvaging` skips an unusable manifest.
+Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests,
+                                      bool is_salvaging = false);
 // Fails if the entry of `directory` that is excluded from `listing` holds other data than
 // manifests.
 Status check_reserved_name(const Location& directory, const DirectoryListing& listing);

@@ -34,9 +34,12 @@ class StreamCopier {
                  .origin = std::move(origin),
                  .source_identity = source_.get_identity(),
                  .copy_identity = "stream"};
+    if (directory_ != nullptr) SEAMFS_RETURN_IF_ERROR(directory_->set_access(status->attributes));
     SEAMFS_RETURN_IF_ERROR(write_pieces());
     // Pipes and most tape drives have no fsync.
     if (fsync(descriptor_) != 0 && errno != EINVAL && errno != EROFS) return make_output_error();
+    // A tape drive writes its last block and the file mark at the close.
+    if (close(descriptor_) != 0) return make_output_error();
 
     const auto changes = source_.list_changes(kWholeFile, data->token, kSegmentBytes);
     SEAMFS_RETURN_IF_ERROR(changes);
@@ -47,6 +50,8 @@ class StreamCopier {
         !changes->ranges.empty()) {
       return make_error(EAGAIN, "it has changed during the copy, so the output is not usable");
     }
+    manifest_.is_salvaged = source_.list_damage().has_value();
+    manifest_.attributes.is_sealed &= !manifest_.is_salvaged;
     return directory_ != nullptr ? directory_->save_manifest(manifest_) : Status{};
   }
 

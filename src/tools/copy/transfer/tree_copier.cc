@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "shared/common/escape.h"
 #include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/directory_copier.h"
 #include "tools/copy/transfer/file_copier.h"
@@ -36,6 +37,30 @@ std::vector<std::string> list_ambiguous_names(const DirectoryListing& listing, c
     }
   }
   return names;
+}
+
+// Reports what `listing` lacks, and removes the entries that its manifest may not have. Repairs the
+// manifest of `destination`.
+Status check_directory_manifests(const Location& source, const Location& destination,
+                                 bool needs_manifest, DirectoryListing& listing, Context& context) {
+  for (const Error& error : listing.omissions)
+    context.progress.report_failure(source.quote(), error);
+  std::erase_if(listing.entries, [&](const auto& entry) {
+    if (!listing.recorded_names.contains(entry.first)) return false;
+    const Status status = check_node_privileges(source, entry.first, entry.second);
+    if (!status) context.progress.report_failure(source.quote(), status.error());
+    return !status;
+  });
+  if (context.options.salvages_source && needs_manifest && !listing.has_manifest &&
+      listing.has_reserved_name && !listing.manifest_error && !source.store->is_cluster()) {
+    listing.manifest_error = {ENOENT, "its manifest is missing"};
+  }
+  if (listing.manifest_error) {
+    fmt::print(stderr, "seamfs: {}: it may lack entries and attributes: {}\n", source.quote(),
+               escape_message(listing.manifest_error->message));
+    ++context.progress.salvaged_file_count;
+  }
+  return context.options.repairs_destination ? repair_directory_manifest(destination) : Status{};
 }
 
 }  // namespace
@@ -114,13 +139,16 @@ void TreeCopier::add_entry(const Location& source, const Location& destination,
 
 Status TreeCopier::add_directory(const Location& source, const Location& destination,
                                  bool needs_manifest) {
-  auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster());
+  auto listing = list_entries(source, /*uses_manifests=*/!source.store->is_cluster(),
+                              context_.options.salvages_source);
   SEAMFS_RETURN_IF_ERROR(listing);
   if (is_destination(source, listing->inode_number)) {
     return make_error(EINVAL, "the destination {} is the source or lies in it",
                       destination_.quote());
   }
-  if (needs_manifest && !listing->has_manifest) {
+  SEAMFS_RETURN_IF_ERROR(
+      check_directory_manifests(source, destination, needs_manifest, *listing, context_));
+  if (needs_manifest && !listing->has_manifest && !listing->manifest_error) {
     return make_error(ENOENT,
                       "it was not copied, or its manifests with its holes are missing. Copy it by "
                       "itself to take it as plain files");
@@ -141,7 +169,7 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
         attributes.has_contents() ? Attributes{attributes.mode & S_IFMT} : attributes;
   }
   if (context_.options.shard_count > 0) {
-    SEAMFS_RETURN_IF_ERROR(prepare_directory(destination));
+    SEAMFS_RETURN_IF_ERROR(prepare_directory(destination, listing->attributes));
   } else if (std::exchange(copied_directories_[source.path], outline) != outline) {
     auto created = create_directory_copy(*listing, destination, context_.progress);
     SEAMFS_RETURN_IF_ERROR(created);

@@ -43,13 +43,12 @@ class Verifier {
     return run_in_parallel(pieces.size(), context_.options.job_count, [&](size_t index) -> Status {
       const BufferPool::Lease buffer = context_.buffers.acquire();
       Piece piece{pieces[index], buffer.get()};
-      SEAMFS_RETURN_IF_ERROR(data_.read(piece, *record));
-      const RangeSet differences = find_differences(piece, record->contents.crop(piece.range),
-                                                    data_.get_traits().has_exact_holes);
+      const auto differences = find_damaged_blocks(data_, piece, *record);
+      SEAMFS_RETURN_IF_ERROR(differences);
       pending.subtract(piece.range.size());
       context_.progress.read_bytes += piece.range.size();
       const std::lock_guard lock(mutex_);
-      insert_ranges(differences, result_.differences);
+      insert_ranges(*differences, result_.differences);
       for (const ByteRange range : record->contents.written.list_ranges(piece.range)) {
         result_.written_bytes += range.size();
       }
