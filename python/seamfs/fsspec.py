@@ -11,11 +11,13 @@ import posixpath
 import shutil
 import stat
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, TypeVar
 
 from fsspec import AbstractFileSystem, register_implementation
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile
 from fsspec.utils import stringify_path
 
@@ -25,6 +27,7 @@ from .file import File
 _DEFAULT_CLUSTER_FILE = "/etc/seamfs/client.toml"
 _COPY_BUFFER_BYTES = 4 << 20
 _LINE_BUFFER_BYTES = 64 << 10
+_MAX_STALE_RETRY_COUNT = 100
 _ABSENCE_ERRORS = (FileNotFoundError, IsADirectoryError, NotADirectoryError)
 _OUTAGE_ERRNOS = (
     errno.ECONNREFUSED,
@@ -41,6 +44,8 @@ _clients: dict[tuple[object, ...], Client] = {}
 _connect_locks: dict[tuple[object, ...], threading.Lock] = {}
 # A connection with each of these cluster files has succeeded, here or in a parent process.
 _verified_cluster_files: set[str] = set()
+
+_Result = TypeVar("_Result")
 
 
 class StorageError(Exception):
@@ -65,6 +70,17 @@ def _convert_failures(path: object) -> Iterator[None]:
         raise
     except OSError as error:
         raise StorageError(error.errno, f"cannot read {path!r}: {error}") from error
+
+
+def _retry_if_stale(function: Callable[[str], _Result], path: str) -> _Result:
+    """ESTALE does not tell whether another node has removed `path` or has replaced it."""
+    for _ in range(_MAX_STALE_RETRY_COUNT):
+        try:
+            return function(path)
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                raise
+    return function(path)
 
 
 class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -137,7 +153,7 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
-        status = self.client.stat(path)
+        status = _retry_if_stale(self.client.stat, path)
         type_names = {stat.S_IFREG: "file", stat.S_IFDIR: "directory"}
         return {
             "name": path,
@@ -159,7 +175,7 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _list_entries(self, path: str, detail: bool = False) -> list[Any]:
         try:
-            modes = self.client._read_directory(path)
+            modes = _retry_if_stale(self.client._read_directory, path)
         except NotADirectoryError:
             information = self.info(path)
             return [information if detail else path]
@@ -177,8 +193,9 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _describe_link(self, path: str) -> dict[str, Any]:
         """Only a link to a file has its target's type, so that walk() follows no cycle."""
-        if self.isfile(path):
-            return self.info(path) | {"islink": True}
+        with contextlib.suppress(PermissionError, FileNotFoundError):  # These concern the target.
+            if self.isfile(path):
+                return self.info(path) | {"islink": True}
         return {"name": path, "size": 0, "type": "other", "islink": True}
 
     def exists(self, path: str, **_: Any) -> bool:
@@ -318,6 +335,21 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
             destination.truncate(0)
             shutil.copyfileobj(source, destination, _COPY_BUFFER_BYTES)
 
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: dict[str, Any] | None = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """The base class never closes a compressor's file, so nothing would report its errors."""
+        if "b" in mode and "r" not in mode and (codec := get_compression(path, compression)):
+            file = super().open(path, mode, block_size, cache_options, **options)
+            return _CompressedWriter(compr[codec](file, mode=mode[0]), file)
+        return super().open(path, mode, block_size, cache_options, compression, **options)
+
     def _open(
         self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any
     ) -> "File | _Reader":
@@ -336,6 +368,31 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise
         self.makedirs(self._parent(path), exist_ok=True)
         return self.client.open(path, mode)
+
+
+class _CompressedWriter(io.BufferedIOBase):
+    """Closes `file` after the compressor that writes to it."""
+
+    def __init__(self, compressor: Any, file: File) -> None:
+        self._compressor = compressor
+        self._file = file
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return int(self._compressor.write(data))
+
+    def tell(self) -> int:
+        return int(self._compressor.tell())
+
+    def flush(self) -> None:
+        self._compressor.flush()
+
+    def close(self) -> None:
+        if not self.closed:
+            with self._file, self._compressor:
+                super().close()
 
 
 class _Reader(AbstractBufferedFile):  # type: ignore[misc]

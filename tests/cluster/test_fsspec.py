@@ -1,4 +1,5 @@
 import errno
+import gzip
 import multiprocessing
 import os
 import pickle
@@ -163,3 +164,39 @@ def test_iteration_reads_no_block_for_each_line(file_system, root, monkeypatch):
         assert sum(lengths) < 2 << 20 and len(lengths) < 50
         file.seek(0)
         assert (file.readline(), file.read(2), file.readline()) == (lines[0], b"sh", lines[1][2:])
+
+
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_compressed_file_reports_a_failed_save(file_system, root, monkeypatch, mode):
+    data = b"shot" if mode == "wb" else "shot"
+    with file_system.open(f"{root}/file.gz", mode, compression="infer") as file:
+        file.write(data)
+    assert gzip.decompress(file_system.cat(f"{root}/file.gz")) == b"shot"
+
+    free = File._free
+    monkeypatch.setattr(File, "_free", lambda *arguments: free(*arguments) or -errno.ENOSPC)
+    with expect_errno(errno.ENOSPC), file_system.open(f"{root}/a", mode, compression="bz2") as file:
+        file.write(data)
+
+
+def test_glob_keeps_the_files_beside_a_stale_or_forbidden_entry(
+    file_system, directories, root, monkeypatch
+):
+    for name in ("file", "removed", "replaced"):
+        (directories[0] / name).touch()
+    (directories[0] / "link").symlink_to("file")
+    errors = {
+        "link": [errno.EACCES],
+        "removed": [errno.ESTALE, errno.ENOENT],
+        "replaced": [errno.ESTALE],
+    }
+    stat = file_system.client.stat
+
+    def fail_or_stat(path):
+        if codes := errors.get(os.path.basename(path)):
+            raise OSError(codes.pop(0), path)
+        return stat(path)
+
+    monkeypatch.setattr(file_system.client, "stat", fail_or_stat)
+    expected_paths = [f"{root}/{name}" for name in ("file", "link", "replaced")]
+    assert file_system.glob(f"{root}/*") == expected_paths
