@@ -116,6 +116,14 @@ def test_every_salvage_names_the_damage(survey, location, tmp_path):
         expect_failure("was salvaged", "verify", f"{location}/restored", exit_status=2)
 
 
+def test_further_damage_costs_no_salvaged_block(survey, location, tmp_path):
+    salvage = ("copy", tmp_path / "copy", f"{location}/restored", "--salvage")
+    for offset in (2 * MIB, MIB):
+        flip_bit(tmp_path / "copy" / "line", offset)
+        expect_failure(f"damaged offset={offset} ", *salvage, exit_status=2)
+        assert_restored(survey, location, [2 * MIB // BLOCK_SIZE])
+
+
 def test_repeated_salvage_reads_only_damaged_segments(tmp_path):
     for offset in (0, GIB):
         write_at(tmp_path / "line", offset, b"record")

@@ -137,6 +137,7 @@ def test_private_directory_is_private_during_the_copy(source, parent, was_public
     (source / "z").touch()
     if was_public:
         (source / "private").mkdir()
+        os.chown(source / "private", STRANGER, 0)
     run_copy(source, parent / "copy")
     (source / "private").mkdir(exist_ok=True)
     (source / "private").chmod(0o750)

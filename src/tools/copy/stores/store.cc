@@ -82,7 +82,9 @@ Access get_initial_file_access(const Attributes& attributes) {
 
 Access get_initial_directory_access(const Attributes& attributes, const Attributes& current) {
   const uint32_t allowed_bits = current.mode | S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH | S_ISVTX;
-  return {std::nullopt, attributes.gid, (get_permissions(attributes) & allowed_bits) | S_IRWXU};
+  // Root keeps a new directory until it is complete. A former owner must not read the new entries.
+  const auto uid = current.uid == 0 ? std::nullopt : std::optional(attributes.uid);
+  return {uid, attributes.gid, (get_permissions(attributes) & allowed_bits) | S_IRWXU};
 }
 
 const std::string& get_run_id() {

@@ -6,6 +6,9 @@
 namespace seamfs::copy {
 namespace {
 
+// Precedes the token of a segment whose source was damaged, so that no source accepts it.
+constexpr const char* kDamagedTokenPrefix = "damaged ";
+
 bool is_subset(const RangeSet& subset, const RangeSet& superset, ByteRange window) {
   return std::ranges::all_of(subset.list_ranges(window),
                              [&](ByteRange range) { return superset.contains(range); });
@@ -61,7 +64,9 @@ Result<Contents> SegmentCopier::run() {
   }
   if (record_.contents != old_record_.contents) SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
   // The next run reads a damaged segment again, and so reports the damage or finds it gone.
-  if (source_.list_damage().value_or(RangeSet()).overlaps(segment_)) record_.token.clear();
+  if (source_.list_damage().value_or(RangeSet()).overlaps(segment_)) {
+    record_.token.insert(0, kDamagedTokenPrefix);
+  }
   SEAMFS_RETURN_IF_ERROR(update_copy_token());
   SEAMFS_RETURN_IF_ERROR(destination_.save_record(segment_.begin, record_));
   return std::move(record_.contents);
@@ -75,6 +80,7 @@ Result<std::vector<SegmentCopier::PieceTask>> SegmentCopier::list_tasks() {
   may_be_damaged_ = destination_.is_uncertain() && old_record_.source_key != source_key;
   auto changes = source_.list_changes(segment_, token, unit);
   SEAMFS_RETURN_IF_ERROR(changes);
+  repeats_salvage_ = token == kDamagedTokenPrefix + changes->token;
   record_.source_key = source_key;
   record_.token = changes->token;
   record_.end = range_.end;
@@ -157,6 +163,7 @@ Status SegmentCopier::copy_piece(PieceTask& task) {
   const BufferPool::Lease buffer = context_.buffers.acquire();
   Piece piece{task.range, buffer.get()};
   SEAMFS_RETURN_IF_ERROR(source_.read(piece));
+  if (repeats_salvage_ && traits_.is_readable) SEAMFS_RETURN_IF_ERROR(add_salvaged_bytes(piece));
   const Contents contents = Contents::from_piece(piece);
   const auto ranges = traits_.is_in_place ? prepare_in_place(task, piece, contents)
                                           : prepare_upload(task, piece, contents);
@@ -176,6 +183,21 @@ Status SegmentCopier::copy_piece(PieceTask& task) {
   record_.contents.replace(piece.range, contents);
   if (task.is_written && !traits_.is_in_place) {
     record_.upload_generations[piece.range.begin] = destination_.get_manifest().assembly_count;
+  }
+  return {};
+}
+
+// A failing disk loses more blocks with each attempt.
+Status SegmentCopier::add_salvaged_bytes(Piece& piece) {
+  if (is_subset(old_record_.contents.written, piece.written, piece.range)) return {};
+  OwnedPiece old(piece.range);
+  SEAMFS_RETURN_IF_ERROR(data_.read_available_blocks(old.piece, old_record_));
+  const RangeSet intact_ranges = old_record_.contents.find_intact_ranges(old.piece);
+  for (const ByteRange hole : piece.written.list_gaps(piece.range)) {
+    for (const ByteRange range : intact_ranges.list_ranges(hole)) {
+      std::ranges::copy(old.piece.get_bytes(range), piece.get_bytes(range).begin());
+      piece.written.insert(range);
+    }
   }
   return {};
 }

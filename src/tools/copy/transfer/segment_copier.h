@@ -28,6 +28,8 @@ class SegmentCopier {
   Status verify_retained_bytes(const std::vector<PieceTask>& tasks);
   Status update_copy_token();
   Status copy_piece(PieceTask& task);
+  // Fills the holes of `piece` with the bytes that an earlier run has salvaged.
+  Status add_salvaged_bytes(Piece& piece);
   // These return the ranges to write, after keeping the bytes that this will replace.
   Result<RangeSet> prepare_in_place(const PieceTask& task, const Piece& piece,
                                     const Contents& contents);
@@ -51,8 +53,9 @@ class SegmentCopier {
   PendingBytes& pending_;
   Context& context_;
   SegmentRecord old_record_;
-  bool may_be_damaged_ = false;  // The data may lack bytes that `old_record_` describes.
-  std::mutex mutex_;             // Guards the next two.
+  bool may_be_damaged_ = false;   // The data may lack bytes that `old_record_` describes.
+  bool repeats_salvage_ = false;  // `old_record_` is a part of the same damaged segment.
+  std::mutex mutex_;              // Guards the next two.
   SegmentRecord record_;
   uint64_t rewind_offset_ = kMaxFileBytes;
 };

@@ -61,7 +61,7 @@ class CopiedFile : public SourceFile {
       const auto record = get_record(range.begin);
       SEAMFS_RETURN_IF_ERROR(record);
       data = (*record)->contents.written;
-      // A run that salvages clears the token of a damaged segment, which release 0.4.0 did not.
+      // A run that salvages marks the token of a damaged segment, which release 0.4.0 did not.
       changes.token =
           fmt::format("{}{:016x}-{:016x}", is_salvaging() ? "intact-" : "",
                       (*record)->contents.compute_digest(), compute_checksum((*record)->token));

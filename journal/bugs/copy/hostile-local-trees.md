@@ -1,0 +1,16 @@
+# A copy trusted the paths and modes of a tree that other users change
+
+Found by a tester (a model), except the hard link and the forged manifest, which a review by a model found.
+
+- **Symptoms.** A user replaced a directory of root's copy by a symbolic link, and root wrote that user's files outside the destination.
+  The files of a directory with mode 0700 were readable by all until the run ended. Manifests showed the attributes of private files.
+  An ACL's mask became the group's permission. A forged manifest made root create a set-user-ID program or a device node.
+  Every file failed on another user's exFAT mount, and a source with a lease failed with `EAGAIN`.
+- **Causes.** Each call resolved a whole path again. Entries got default modes first and their own last. The group bits of a file with an ACL were taken for the group's.
+- **Fix.** `LocalEntry` opens each component with `O_PATH | O_NOFOLLOW`, and all calls use that descriptor. A cluster's store allows a path only as many links as its command line had.
+  Entries are created private, and then get the source's group and read permissions. The directory of a file's manifests has the file's readers.
+  An ACL is reduced to a mode that gives nobody more, and an inherited one is removed. A local file with a second name is not changed.
+  Root takes set-ID bits and device nodes only from its own manifests. An entry is opened without `O_NONBLOCK` once its type is known.
+- **Rejected.** Manifests with mode 0600: other users could no longer verify or copy root's copy of a public file. `openat2`: it needs Linux 5.6, and the walk costs little beside an fsync.
+- **Cost.** One `openat` for each component of each path. Local paths need `/proc`.
+- **Tests.** `test_copy_hostile_trees.py`, `test_destination_that_refuses_modes`.
