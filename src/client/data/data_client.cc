@@ -80,6 +80,9 @@ class SessionDataClient : public DataClient {
 
   void close(HandleId id, Callback<void> callback) override {
     writes_.close_handle(id, runtime_.get_time());
+    if (const auto handle = handles_.find(id); handle != handles_.end()) {
+      handle->second.close_source.request_stop();
+    }
     sync(id, std::move(callback));
     if (const auto handle = handles_.extract(id)) path_->release_file(*handle.mapped().entry);
   }
@@ -94,7 +97,7 @@ class SessionDataClient : public DataClient {
     if (FileWriter& writer = handle->get_file().get_writer(); writer.try_write(extents)) {
       callback({});
     } else {
-      writer.write(std::move(extents), std::nullopt,
+      writer.write(std::move(extents), std::nullopt, handle->close_source.get_token(),
                    track_callback(handle->entry, std::move(callback)));
     }
   }
@@ -106,7 +109,8 @@ class SessionDataClient : public DataClient {
       callback(status);
     } else {
       writes_.record_write(id, extents);
-      handle->get_file().get_writer().write_exclusive(std::move(extents), std::move(callback));
+      handle->get_file().get_writer().write_exclusive(
+          std::move(extents), handle->close_source.get_token(), std::move(callback));
     }
   }
 
@@ -281,6 +285,7 @@ class SessionDataClient : public DataClient {
     // The file's counts when the handle was opened.
     uint64_t loss_count = 0;
     uint64_t refusal_count = 0;
+    std::stop_source close_source;  // Ends the handle's waiting writes.
 
     [[nodiscard]] OpenFile& get_file() const { return *entry->file; }
     [[nodiscard]] const FileLayout& get_layout() const { return entry->file->get_layout(); }

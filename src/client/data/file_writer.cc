@@ -71,22 +71,25 @@ bool FileWriter::try_write(ExtentList& extents) {
 }
 
 void FileWriter::write(ExtentList extents, std::optional<Revision> size_revision,
-                       Callback<void> callback) {
+                       std::stop_token close_token, Callback<void> callback) {
   admit_write(std::move(extents),
               {.callback = std::move(callback),
                .size_revision = size_revision,
+               .close_token = std::move(close_token),
                .hole_check = size_revision ? HoleCheck::kRequired : HoleCheck::kNone});
 }
 
-void FileWriter::write_exclusive(ExtentList extents, Callback<void> callback) {
+void FileWriter::write_exclusive(ExtentList extents, std::stop_token close_token,
+                                 Callback<void> callback) {
   const ByteRange range{extents.front().offset, extents.back().get_range().end};
   if (!hole_.listing_write_id && hole_.range.contains(range) &&
       leases_.get_watched_range().contains(range) && try_write(extents)) {
     callback({});
     return;
   }
-  admit_write(std::move(extents),
-              {.callback = std::move(callback), .hole_check = HoleCheck::kRequired});
+  admit_write(std::move(extents), {.callback = std::move(callback),
+                                   .close_token = std::move(close_token),
+                                   .hole_check = HoleCheck::kRequired});
 }
 
 void FileWriter::admit_write(ExtentList extents, Write write) {
@@ -125,7 +128,7 @@ void FileWriter::start_write(Write write) {
   const bool is_renewed = context_.gate.try_pass(layout_, range);
   if (is_renewed && is_leased && write.hole_check == HoleCheck::kNone &&
       !cache_.overlaps_append(range)) {
-    if (!is_predictable) return commit_write(write);
+    if (!is_predictable || write.close_token.stop_requested()) return commit_write(write);
     for (CachedExtent& extent : write.extents) cache_.write(std::move(extent));
     lease_prefetcher_.observe_write(range, true);  // After the cache, as in try_write().
     record_write(range);
@@ -385,6 +388,12 @@ void FileWriter::advance_unpinned_revokes() {
 
 void FileWriter::commit_write(Write& write) {
   const ByteRange range = get_written_range(write.extents);
+  // The sync of the close has begun, so nothing would save these bytes or report their loss (P7).
+  if (write.close_token.stop_requested()) {
+    release_unused_range(write.leased_range);
+    return write.callback(
+        make_error(EIO, "the handle was closed while the write at offset={} waited", range.begin));
+  }
   if (write.size_revision && *write.size_revision < leases_.get_thaw_revision()) {
     SEAMFS_COVER("client.append_straddles_truncation");
     release_unused_range(write.leased_range);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <stop_token>
 
 #include "client/data/cache/read_cache.h"
 #include "client/data/leases/lease_prefetcher.h"
@@ -26,10 +27,12 @@ class FileWriter : private LeasePrefetcher::Listener {
 
   // `extents` are contiguous and not empty. An append passes the revision of the size that gave its
   // offset, and fails with EAGAIN if a truncation may have come between that and its leases.
-  void write(ExtentList extents, std::optional<Revision> size_revision, Callback<void> callback);
+  // After a stop request on `close_token`, it fails with EIO instead of entering the cache.
+  void write(ExtentList extents, std::optional<Revision> size_revision, std::stop_token close_token,
+             Callback<void> callback);
   // As write(), but fails with EEXIST unless the whole range is a hole, as an append does too. The
   // check and the write are under the same leases.
-  void write_exclusive(ExtentList extents, Callback<void> callback);
+  void write_exclusive(ExtentList extents, std::stop_token close_token, Callback<void> callback);
   // As write(), if that would not have to wait. Otherwise returns false and leaves `extents`
   // intact.
   [[nodiscard]] bool try_write(ExtentList& extents);
@@ -63,6 +66,7 @@ class FileWriter : private LeasePrefetcher::Listener {
     std::vector<CachedExtent> extents;
     Callback<void> callback;
     std::optional<Revision> size_revision;
+    std::stop_token close_token;
     HoleCheck hole_check = HoleCheck::kNone;
     bool is_in_stream = false;
     uint64_t pinned_end = 0;

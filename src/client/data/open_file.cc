@@ -146,7 +146,7 @@ void OpenFile::save_at_size(Buffer data, PreviousPiece previous, const SizeSampl
       range, extents,
       on_success<void>(Callback<void>(std::move(save)),
                        [this, extents, revision = size.revision](Callback<void> next) mutable {
-                         writer_.write(std::move(extents), revision, std::move(next));
+                         writer_.write(std::move(extents), revision, {}, std::move(next));
                        }));
 }
 

@@ -78,8 +78,9 @@ void HeldLocks::fill_report(GroupId group, wire::LeaseReport& report) {
 }
 
 bool HeldLocks::has_locks(InodeId inode) const {
-  return std::ranges::any_of(holdings_,
-                             [inode](const auto& entry) { return entry.first.inode == inode; });
+  SEAMFS_COVER("client.holding_checked");
+  const auto entry = holdings_by_inode_.lower_bound({inode, {}});
+  return entry != holdings_by_inode_.end() && entry->first == inode;
 }
 
 bool HeldLocks::is_reduction(const Operation& operation) const {
@@ -165,7 +166,12 @@ void HeldLocks::apply_grant(const Operation& operation) {
     (lock.mode() == wire::FileLock::SHARED ? holding.shared : holding.exclusive).insert(part);
     holding.process_id = lock.process_id();
   }
-  if (holding.shared.empty() && holding.exclusive.empty()) holdings_.erase(operation.owner);
+  if (holding.shared.empty() && holding.exclusive.empty()) {
+    holdings_.erase(operation.owner);
+    holdings_by_inode_.erase({operation.owner.inode, operation.owner});
+  } else {
+    holdings_by_inode_.emplace(operation.owner.inode, operation.owner);
+  }
 }
 
 }  // namespace seamfs::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/data/context.h"
 
@@ -62,6 +63,7 @@ class HeldLocks {
   Flusher& flusher_;
   CallbackScope scope_;
   std::map<OwnerKey, Holding> holdings_;
+  std::set<std::pair<InodeId, OwnerKey>> holdings_by_inode_;  // The same keys.
   std::map<OperationId, Operation> operations_;
   OperationId next_operation_id_ = 1;
 };
