@@ -86,6 +86,9 @@ class UringQueue(AsynchronousQueue):
         self._entries.close()
         os.close(self._ring)
 
+    def clear_entries(self):
+        self._entries[:] = bytes(mmap.PAGESIZE)
+
     def run_operation(self, opcode, descriptor, address, length, offset, flags):
         fields = (opcode, descriptor, offset, address, length, flags)
         struct.pack_into("B3xiQQII32x", self._entries, 0, *fields)
@@ -94,7 +97,7 @@ class UringQueue(AsynchronousQueue):
         struct.pack_into("I", self._queues, self._submission_tail, self._operation_count)
         assert libc.syscall(SYS_IO_URING_ENTER, self._ring, 1, 0, 0, None, None) == 1
         if self.clears_entries:
-            self._entries[:] = bytes(mmap.PAGESIZE)
+            self.clear_entries()
         while self._read_field("I", self._completion_tail) != self._operation_count:
             libc.syscall(SYS_IO_URING_ENTER, self._ring, 0, 1, IORING_ENTER_GETEVENTS, None, None)
         result = self._read_field("i", self._completions + 16 * index + 8)

@@ -126,12 +126,25 @@ def test_positioned_uring_write_fills_a_hole_at_a_stale_size(directories, stale_
 
 
 @needs_uring_entries
-def test_uring_write_with_a_reused_entry_fills_a_hole(directories, stale_descriptor):
-    os.truncate(directories[1] / "stale", 3 * RECORD_SIZE)
+@pytest.mark.parametrize(("flags", "offset"), [(0, RECORD_SIZE), (os.RWF_APPEND, 3 * RECORD_SIZE)])
+def test_uring_write_with_a_reused_entry_is_refused_once_at_a_stale_size(
+    directories, stale_descriptor, flags, offset
+):
+    path = directories[1] / "stale"
+    os.truncate(path, 3 * RECORD_SIZE)
+    expected = bytearray(path.read_bytes())
+    expected[offset : offset + 20] = b"r" * 20
     with UringQueue() as queue:
         queue.clears_entries = True
-        for offset in range(RECORD_SIZE, RECORD_SIZE + 20):
-            assert queue.write(stale_descriptor, b"r", offset) == 1
+        try:
+            # The mount may still find the first entry.
+            byte_count = queue.write(stale_descriptor, b"r", RECORD_SIZE, flags)
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+            byte_count = 0
+        for position in range(RECORD_SIZE + byte_count, RECORD_SIZE + 20):
+            assert queue.write(stale_descriptor, b"r", position, flags) == 1
+    assert path.read_bytes() == expected
 
 
 def test_rwf_noappend_overrides_o_append(descriptors):

@@ -7,6 +7,7 @@ import os
 import struct
 
 import pytest
+from local_cluster import expect_errno, run_seamfs, wait_until
 
 AT_FDCWD = -100
 MAX_HANDLE_BYTES = 128
@@ -35,6 +36,15 @@ def open_file_handle(mount, handle, flags=os.O_RDONLY):
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def can_write(mount, handle):
+    try:
+        with open_file_handle(mount, handle, os.O_WRONLY):
+            return True
+    except OSError as error:
+        assert error.errno == errno.ESTALE
+        return False
 
 
 def test_file_opens_on_a_mount_that_has_not_looked_it_up(mounts, directories):
@@ -73,6 +83,36 @@ def test_handle_is_stale_after_deletion(mounts, directories, is_directory):
     with pytest.raises(OSError) as failure, open_file_handle(mounts[1], handle):
         pass
     assert failure.value.errno == errno.ESTALE
+
+
+def test_handle_cannot_change_a_deleted_file_that_the_kernel_caches(mounts, directories):
+    path = directories[0] / "file"
+    (directories[1] / "file").write_bytes(b"in the trash")
+    handle = get_file_handle(path)
+    with open_file_handle(mounts[0], handle, os.O_PATH) as descriptor:
+        (directories[1] / "file").unlink()
+        # The mount keeps files open for a while after any ESTALE, as that of an earlier test.
+        wait_until(lambda: not can_write(mounts[0], handle), timeout=30)
+        with expect_errno(errno.ESTALE):
+            os.truncate(f"/proc/self/fd/{descriptor}", 0)
+
+
+def test_deleted_file_that_is_open_can_be_reopened(directories, descriptors):
+    (directories[1] / "file").unlink()
+    with open(f"/proc/self/fd/{descriptors[0]}", "wb") as file:
+        file.write(b"reopened")
+    assert os.pread(descriptors[1], 100, 0) == b"reopened"
+
+
+def test_empty_protected_file_can_be_deleted_after_a_stale_handle(cluster, mounts, directories):
+    (directories[1] / "removed").mkdir()
+    handle = get_file_handle(directories[1] / "removed")
+    (directories[1] / "removed").rmdir()
+    run_seamfs("protect", cluster.client_file, directories[0].name)
+    (directories[0] / "lock.pid").touch()
+    with expect_errno(errno.ESTALE), open_file_handle(mounts[0], handle):
+        pass
+    (directories[0] / "lock.pid").unlink()
 
 
 def test_directory_opens_in_a_mount_of_a_subdirectory(private_cluster):

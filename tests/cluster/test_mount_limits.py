@@ -9,8 +9,9 @@ import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from local_cluster import RECORD_SIZE, pause_processes
+from local_cluster import RECORD_SIZE, pause_processes, start_mount_process
 from test_mount_appends import run_mount_process
+from test_mount_file_handles import get_file_handle, open_file_handle
 
 RECORD = b"r" * RECORD_SIZE
 
@@ -52,6 +53,23 @@ def test_sendfile_sees_remote_growth(cluster, descriptors, unique_name, tmp_path
     if byte_count.result() == 0:
         raise KernelLimitError("sendfile has returned 0 without a request")
     assert byte_count.result() == RECORD_SIZE
+
+
+@expect_limit("the handle of every mount's root has the node ID 1")
+def test_handle_of_a_subdirectory_root_opens_that_directory(
+    cluster, mounts, directories, unique_name, tmp_path
+):
+    with start_mount_process(
+        cluster, tmp_path, options=["-o", f"subdirectory={unique_name}"]
+    ) as process:
+        handle = get_file_handle(tmp_path)
+        process.terminate()
+        process.wait()
+    with open_file_handle(mounts[0], handle) as descriptor:
+        inode = os.fstat(descriptor).st_ino
+    if inode == mounts[0].stat().st_ino:
+        raise KernelLimitError("the handle has opened the other mount's root")
+    assert inode == directories[0].stat().st_ino
 
 
 @expect_limit("fuse_dir_operations has no flock")

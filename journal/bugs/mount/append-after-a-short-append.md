@@ -9,4 +9,7 @@
 - **Test.** `test_append_after_a_short_append_is_a_new_call`, whose two cases failed without the fix.
 - **Cost.** One read of /proc and one of the caller's memory for each piece but the last.
 - **Limit.** A call that the kernel shortens for lack of memory, or whose limit or mapping another thread changes meanwhile, is
-  still not recognized.
+  still not recognized when it ends, so other appends wait 3 s for its lock.
+- **Second fix.** The thread's next call still continued such a call. The mount now compares `syscw` of `/proc/TID/task/TID/io`, which counts the thread's finished writes.
+  `test_append_after_an_unnoticed_short_append_is_a_new_call` failed with `ETIMEDOUT` without that. It costs one more read of /proc for each piece of a long append.
+  `io_submit` and `splice` are not counted, and a kernel without `CONFIG_TASK_IO_ACCOUNTING` has no such file.

@@ -12,4 +12,5 @@
   the fix. The tester's script passed ten runs each with `sendfile` and a mapping.
 - **Cost.** One more notification for a `stat` that races with growth.
 - **Lead.** By reading, the reply to the probe's LOOKUP can raise the size without dropping the old last page first. Two runs
-  beside another node's `chmod` loop did not show it.
+  beside another node's `chmod` loop did not show it. The probe for a mode or owner now raises the size by notification first, and the kernel is made to ignore
+  a reply that could only raise it. No test forces that race.

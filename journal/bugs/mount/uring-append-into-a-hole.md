@@ -14,10 +14,23 @@
   to `ESTALE`, through splices and reused slots. `test_uring_write_with_a_reused_entry_fills_a_hole` fails with that rule.
 - **Limit.** An append whose slot is reused before it runs is missed, unless the ring has another append to the file.
 
+## The entry must show a positioned write
+
+A tester (a model) showed that limit as a loss on b63f1d44, in 3 of 3 runs. The mount took a missing entry for a positioned write.
+
+- **Fix.** The failed attempt above is now the rule, and splices count as entries. A visible caller's unproven write may fill a hole only if an entry has its file, its offset and its bytes.
+  Otherwise it must be at the size that the servers report. That also covers a 32-bit `pwritev2` or `io_submit`, which no test runs, and a thread that is outside any system call.
+- **Test.** `test_uring_append_with_a_reused_entry_fills_no_hole`. `test_uring_write_with_a_reused_entry_fills_a_hole` asserted the guess, and now asserts that one repetition suffices.
+- **Cost.** A write without an entry queries the size, and fails once with `ESTALE` at a stale size. By reading, that is every io_uring write at the cached size before Linux 6.10.
+- **Rejected, by reading.** Making io_uring repeat the write. `io_rw_should_reissue` refuses `EAGAIN` from a worker, and a worker does not repeat a short write.
+
+**A needless refusal.** An AIO overwrite failed with `ESTALE` at a size that another thread's `stat` had replaced seconds earlier, because only the inode lock proves that no write
+has read that size. The mount now takes it after a refresh, if the file is open with `O_DIRECT` or has had an unproven write.
+`test_aio_overwrite_succeeds_at_a_size_that_another_thread_has_replaced` fails without that.
+
 ## Open: callers that the mount cannot trace
 
 Their requests for `pwrite` and for `RWF_APPEND` are identical, so the mount can only refuse both or neither.
 [Refusing both](../../decisions/kernel-caches.md#what-remains) failed 14 of 600 records of a survey, whose programs do not repeat a `pwrite`.
 A cached size that no write can equal [broke `SEEK_END`](../../decisions/kernel-caches.md#sizes). Both attempts are older, and were not repeated.
-The same holds where the entries are unreadable: in the program's own memory (`IORING_SETUP_NO_MMAP`), and, by reading only, before Linux 6.10.
 `test_untraced_append_follows_a_remote_record` is expected to fail. `O_APPEND` is not affected.

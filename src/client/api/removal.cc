@@ -24,7 +24,8 @@ InodeId find_empty_file(BlockingClient& client, uint32_t process_id,
   const auto file = client.call(&Client::get_attributes, inode->id());
   if (!file || file->size != 0 || file->has_accepted_loss || file->is_size_hidden) return 0;
   const bool is_in_use = std::ranges::any_of(list_handles(client), [&](const OpenHandle& handle) {
-    return handle.inode == inode->id() && (handle.process_id != process_id || process_id == 0);
+    return handle.inode == inode->id() && handle.process_id != kPinningProcessId &&
+           (handle.process_id != process_id || process_id == 0);
   });
   return is_in_use ? 0 : inode->id();
 }

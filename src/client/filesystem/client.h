@@ -127,6 +127,11 @@ class Client {
   void release_name(InodeId inode);
   // `handler` gets each directory whose name is no longer leased. It must not call the Client.
   void set_directory_handler(std::function<void(InodeId)> handler);
+  // `handler` gets each directory or open file whose mode and owner are no longer leased, or have
+  // changed. It must not call the Client.
+  void set_permission_handler(std::function<void(InodeId)> handler);
+  // True if that handler is called before another node changes them.
+  [[nodiscard]] bool has_permission_lease(InodeId inode);
   // `handler` gets each open file whose attributes are no longer leased, before another node can
   // change them. It must not call the Client.
   void set_attribute_handler(std::function<void(InodeId)> handler);

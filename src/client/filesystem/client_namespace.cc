@@ -106,6 +106,14 @@ void Client::set_directory_handler(std::function<void(InodeId)> handler) {
   inodes_.set_directory_handler(std::move(handler));
 }
 
+void Client::set_permission_handler(std::function<void(InodeId)> handler) {
+  inodes_.set_permission_handler(std::move(handler));
+}
+
+bool Client::has_permission_lease(InodeId inode) {
+  return inodes_.find_leased(inode, wire::InodeLease::NAME) != nullptr;
+}
+
 void Client::set_attribute_handler(std::function<void(InodeId)> handler) {
   inodes_.set_attribute_handler(std::move(handler));
 }

@@ -105,6 +105,10 @@ void InodeCache::apply_grant(const wire::Inode& inode, const wire::InodeLease& l
     entry.last_grant_id = lease.id();
     Name name{lease.directory(), lease.name()};
     if (name != entry.name) set_level(inode.id(), entry, wire::InodeLease::NONE);
+    if (inode.mode() != entry.inode.mode() || inode.uid() != entry.inode.uid() ||
+        inode.gid() != entry.inode.gid()) {
+      notify_permission_handler(inode.id(), entry);
+    }
     entry.inode = inode;
     entry.name = std::move(name);
   }
@@ -245,6 +249,7 @@ void InodeCache::set_level(InodeId inode, Entry& entry, LeaseLevel level) {
       entry.is_pinned && attribute_handler_) {
     attribute_handler_(inode);
   }
+  if (had_name && !has_name) notify_permission_handler(inode, entry);
   entry.level = level;
   update_open_file_sets(inode, entry);
   if (entry.name.first == 0 || had_name == has_name) return;
@@ -257,6 +262,12 @@ void InodeCache::set_level(InodeId inode, Entry& entry, LeaseLevel level) {
   } else {
     inode_by_name_.erase(entry.name);
     if (S_ISDIR(entry.inode.mode()) && directory_handler_) directory_handler_(inode);
+  }
+}
+
+void InodeCache::notify_permission_handler(InodeId inode, const Entry& entry) {
+  if (permission_handler_ && (entry.is_pinned || S_ISDIR(entry.inode.mode()))) {
+    permission_handler_(inode);
   }
 }
 

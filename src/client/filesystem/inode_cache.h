@@ -74,6 +74,10 @@ class InodeCache {
   void set_directory_handler(std::function<void(InodeId)> handler) {
     directory_handler_ = std::move(handler);
   }
+  // As Client::set_permission_handler().
+  void set_permission_handler(std::function<void(InodeId)> handler) {
+    permission_handler_ = std::move(handler);
+  }
   // The same for each open file whose lease falls below level ATTRIBUTES.
   void set_attribute_handler(std::function<void(InodeId)> handler) {
     attribute_handler_ = std::move(handler);
@@ -104,6 +108,7 @@ class InodeCache {
   void apply_grant(const wire::Inode& inode, const wire::InodeLease& lease);
   [[nodiscard]] LeaseLevel get_usable_level(InodeId inode, const Entry& entry) const;
   void set_level(InodeId inode, Entry& entry, LeaseLevel level);
+  void notify_permission_handler(InodeId inode, const Entry& entry);
   void lower_level(InodeId inode, LeaseLevel level);
   void update_open_file_sets(InodeId inode, const Entry& entry);
   void record_use(InodeId inode, Entry& entry);
@@ -114,6 +119,7 @@ class InodeCache {
   Runtime& runtime_;
   const ReleaseSender send_releases_;
   std::function<void(InodeId)> directory_handler_;
+  std::function<void(InodeId)> permission_handler_;
   std::function<void(InodeId)> attribute_handler_;
   std::map<InodeId, Entry> entries_;
   absl::flat_hash_map<Name, InodeId> inode_by_name_;  // Of the leases of level NAME or higher.

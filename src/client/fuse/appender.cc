@@ -25,7 +25,7 @@ wire::LockRequest make_append_lock_request(HandleId handle, int type) {
 }  // namespace
 
 Result<ByteRange> Appender::append_piece(const WritePiece& piece, const WriteCall& write_call) {
-  SplitCall call = take_call(piece, write_call.byte_count);
+  SplitCall call = take_call(piece, write_call);
   if (call.kernel_end != call.kernel_begin && !call.is_locked) {
     return make_error(ETIMEDOUT, "the append to inode={} paused for more than {} s", piece.inode,
                       kNextPieceTimeout.count());
@@ -57,7 +57,7 @@ Result<ByteRange> Appender::append_piece(const WritePiece& piece, const WriteCal
 // Only another node's bytes can end where one of its appends has yet to continue.
 Status Appender::write_into_hole(const WritePiece& piece) {
   // This request shows that the file's last append on this mount has ended.
-  SplitCall call = take_call(piece, std::nullopt);
+  SplitCall call = take_call(piece, {});
   unlock_file(call);
   if (!piece.follows_own_piece && piece.kernel_offset > 0) {
     SEAMFS_RETURN_IF_ERROR(
@@ -177,16 +177,19 @@ void Appender::release_handle(InodeId inode, HandleId handle) {
   call_removed_.notify_all();
 }
 
-Appender::SplitCall Appender::take_call(const WritePiece& piece,
-                                        std::optional<uint64_t> byte_count) {
+Appender::SplitCall Appender::take_call(const WritePiece& piece, const WriteCall& write_call) {
   const std::lock_guard lock(mutex_);
   if (const auto node = calls_.extract(piece.inode)) {
     call_removed_.notify_all();
     SplitCall& call = node.mapped();
-    if (call.continues_with(piece) && call.byte_count == byte_count) return call;
+    if (call.continues_with(piece) && call.byte_count == write_call.byte_count &&
+        call.call_index == write_call.call_index) {
+      return call;
+    }
     unlock_file(call);
   }
-  return {piece.handle, piece.thread_id, byte_count, piece.kernel_offset, piece.kernel_offset};
+  return {piece.handle,          piece.thread_id,     write_call.byte_count,
+          write_call.call_index, piece.kernel_offset, piece.kernel_offset};
 }
 
 // Does not wait. An unlock fails only when the session or the file has ended, and with it the lock.

@@ -38,6 +38,7 @@ class Appender {
     HandleId handle = 0;
     pid_t thread_id = 0;
     std::optional<uint64_t> byte_count;
+    std::optional<uint64_t> call_index;
     uint64_t kernel_begin = 0;
     uint64_t kernel_end = 0;  // Of the saved pieces.
     uint64_t file_end = 0;
@@ -52,7 +53,7 @@ class Appender {
   };
 
   // Removes and returns the call that `piece` continues, or returns a new one.
-  SplitCall take_call(const WritePiece& piece, std::optional<uint64_t> byte_count);
+  SplitCall take_call(const WritePiece& piece, const WriteCall& write_call);
   Result<ByteRange> save_piece(SplitCall& call, const WritePiece& piece);
   // Saves `bytes` at `call.file_end`, and returns their range, or its part before an error.
   Result<ByteRange> fill_holes(const SplitCall& call, std::span<const std::byte> bytes);

@@ -107,6 +107,7 @@ std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting) {
   const std::vector<absl::string_view> fields = absl::StrSplit(text, ' ');
   SystemCall call;
   if (fields.back() == "0x0\n") return SystemCall{.number = SYS_io_uring_enter};
+  if (text == "running\n" || fields[0] == "-1") return SystemCall{.number = -1};
   if (fields.size() != call.arguments.size() + 3 || !absl::SimpleAtoi(fields[0], &call.number)) {
     return std::nullopt;
   }
@@ -114,6 +115,12 @@ std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting) {
     if (!absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index])) return std::nullopt;
   }
   return call;
+}
+
+std::optional<uint64_t> read_write_call_count(pid_t thread_id) {
+  // /proc/TID/io has the sum of all threads.
+  const std::string text = read_proc_file(thread_id, fmt::format("task/{}/io", thread_id));
+  return text.empty() ? std::nullopt : std::optional(parse_field(text, 10, "syscw"));
 }
 
 std::vector<Mapping> list_mappings(pid_t thread_id, std::string_view path) {

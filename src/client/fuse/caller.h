@@ -20,9 +20,13 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
-// Returns nothing if the call is not visible. An io_uring worker appears as io_uring_enter().
-// Without `is_waiting`, the thread may have left the call that sent the request.
+// Returns nothing if the thread is not visible, and the number -1 if it runs or is outside any
+// call. An io_uring worker appears as io_uring_enter(). Without `is_waiting`, the thread may have
+// left the call that sent the request.
 std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting);
+
+// Returns how many write, writev, pwrite and sendfile calls the thread has finished.
+std::optional<uint64_t> read_write_call_count(pid_t thread_id);
 
 // Copies `count` values from the thread's memory. Returns none on failure.
 template <typename T>

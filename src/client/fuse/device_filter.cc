@@ -63,7 +63,9 @@ int arm_epoll(int epoll, int operation, int device) {
 
 }  // namespace
 
-Status DeviceFilter::install(fuse_session* session, bool is_read_only) {
+Status DeviceFilter::install(fuse_session* session, bool is_read_only,
+                             std::function<void()> on_connection_end) {
+  on_connection_end_ = std::move(on_connection_end);
   // Without the first flag, a blocked lookup of the InodeProbe would block all others in the root.
   requested_flags_ = FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kSyncfsFlag;
   // Otherwise the kernel removes set-ID bits by writing back a mode, and so undoes a remote chmod.
@@ -122,6 +124,7 @@ ssize_t DeviceFilter::read_request(int device, void* buffer, size_t size) {
     arm_epoll(epoll_.get(), EPOLL_CTL_MOD, device);
   }
   if (result >= 0) return result;
+  if (result == -ENODEV && !has_connection_ended_.exchange(true)) on_connection_end_();
   errno = static_cast<int>(-result);
   return -1;
 }

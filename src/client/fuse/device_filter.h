@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <mutex>
 
@@ -18,10 +19,13 @@ namespace seamfs {
 class DeviceFilter {
  public:
   // Call after fuse_session_mount(). The session's user data must be the MountState of this object.
-  Status install(fuse_session* session, bool is_read_only);
+  // A worker calls `on_connection_end` once, when the kernel has ended or aborted the connection.
+  Status install(fuse_session* session, bool is_read_only, std::function<void()> on_connection_end);
 
   // True once the kernel has taken a successful reply to INIT.
   [[nodiscard]] bool is_initialized() const { return is_initialized_; }
+  // True from before the call of `on_connection_end`.
+  [[nodiscard]] bool has_connection_ended() const { return has_connection_ended_; }
   // Returns the ID of the request that this thread handles.
   static uint64_t get_request_id();
   // Returns whether the kernel held an inode lock when it sent that request.
@@ -44,6 +48,8 @@ class DeviceFilter {
 
   uint64_t requested_flags_ = 0;
   std::atomic<bool> is_initialized_ = false;
+  std::atomic<bool> has_connection_ended_ = false;
+  std::function<void()> on_connection_end_;
   FileDescriptor epoll_;
   std::mutex read_mutex_;
   std::mutex order_mutex_;

@@ -132,6 +132,8 @@ sigset_t block_stop_signals() {
   return signals;
 }
 
+void send_loop_end_signal() { kill(getpid(), kLoopEndSignal); }
+
 Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& signals,
                       const std::function<Status()>& on_initialized) {
   std::atomic<bool> has_loop_ended = false;
@@ -142,7 +144,7 @@ Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& 
     fuse_session_loop_mt(session, config);
     fuse_loop_cfg_destroy(config);
     has_loop_ended = true;
-    kill(getpid(), kLoopEndSignal);
+    send_loop_end_signal();
   });
   while (!mount.device.is_initialized() && !has_loop_ended) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -152,7 +154,11 @@ Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& 
                       : make_error(EPROTO, "the mount has failed at INIT: {}",
                                    get_fuse_message("the kernel has ended the connection"));
   int signal = kLoopEndSignal;
-  while (status && signal == kLoopEndSignal && !has_loop_ended) sigwait(&signals, &signal);
+  // The loop outlasts the connection while a request is blocked, as one that waits for a lock.
+  while (status && signal == kLoopEndSignal && !has_loop_ended &&
+         !mount.device.has_connection_ended()) {
+    sigwait(&signals, &signal);
+  }
 
   // Also ends the requests that are blocked.
   if (Status disconnection = mount.client.disconnect(); status) status = std::move(disconnection);
@@ -166,7 +172,7 @@ Status serve_requests(fuse_session* session, MountState& mount, const sigset_t& 
     pthread_kill(loop.native_handle(), kLoopWakeSignal);
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  return status;
+  return status ? mount.losses.check_no_loss() : status;
 }
 
 // Returns the device number of the file system at `path`, or 0. Sends no request to a mount.
@@ -254,7 +260,7 @@ Status run_mount(const MountOptions& options, const std::function<void()>& on_mo
   }
   state.poller.set_device(fuse_session_fd(session->get()));
   state.notifier.set_session(session->get());
-  Status status = state.device.install(session->get(), is_read_only(options));
+  Status status = state.device.install(session->get(), is_read_only(options), send_loop_end_signal);
   std::jthread connection_waiter;
   const auto on_initialized = [&]() -> Status {
     // A refused certificate fails the mount. An absent cluster does not.

@@ -19,8 +19,8 @@ struct MountOptions {
 };
 
 // Connects, mounts and calls `on_mounted` after the reply to INIT. Serves until the file system is
-// unmounted. On SIGINT, SIGTERM or SIGHUP it saves the open files, unmounts and returns. The
-// process must have no other thread.
+// unmounted. On SIGINT, SIGTERM or SIGHUP it saves the open files, unmounts and returns. Fails
+// if it may have lost an accepted write at any time. The process must have no other thread.
 Status run_mount(const MountOptions& options, const std::function<void()>& on_mounted);
 
 }  // namespace seamfs

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/api/removal.h"
 #include "shared/common/interruptible_sleep.h"
 
 namespace seamfs {
@@ -36,6 +37,8 @@ void NameResolver::expect_retry() { retry_deadline_ = Clock::now() + kRetryTimeo
 Status NameResolver::pin_file(InodeId inode) {
   const auto handle = client_.call(&Client::open_for_reading, inode);
   SEAMFS_RETURN_IF_ERROR(handle);
+  client_.run_exclusive(
+      [&](Client& client) { client.set_opening_process(*handle, kPinningProcessId); });
   const std::lock_guard lock(mutex_);
   const PinnedFile old =
       std::exchange(pinned_files_[inode], {*handle, Clock::now() + kRetryTimeout});

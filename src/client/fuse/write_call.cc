@@ -20,6 +20,14 @@ constexpr uint64_t kNoAppendFlag = 0x20;            // RWF_NOAPPEND, of Linux 6.
 constexpr uint64_t kMaxCallBytes = 0x7fff'f000;     // Linux shortens a longer write.
 constexpr uint64_t kMaxControlBlockCount = 65'536;  // The default of fs.aio-max-nr.
 constexpr uint64_t kFilePosition = UINT64_MAX;      // As the offset -1 of pwritev2().
+// The system call numbers of 32-bit programs.
+#ifdef __x86_64__
+constexpr long kCompatIoSubmit = 248;
+constexpr long kCompatPwritev2 = 379;
+#else  // Arm.
+constexpr long kCompatIoSubmit = 246;
+constexpr long kCompatPwritev2 = 393;
+#endif
 
 using Segment = WriteCall::Segment;
 
@@ -91,6 +99,12 @@ std::vector<WriteArguments> list_writes(pid_t thread_id, const SystemCall& call)
   }
 }
 
+// For a call that list_writes() does not know, which is one of io_uring or of a 32-bit program.
+bool may_have_append_flag(const SystemCall& call) {
+  return call.number < 0 || call.number == SYS_io_uring_enter || call.number == kCompatIoSubmit ||
+         (call.number == kCompatPwritev2 && (call.arguments[5] & RWF_APPEND) != 0);
+}
+
 // An append matches by the bytes of its first piece, and any other write by its range.
 bool matches_piece(const WriteArguments& write, const WritePiece& piece, bool is_caller_waiting) {
   const auto descriptor = read_descriptor(piece.thread_id, static_cast<int>(write.descriptor));
@@ -119,22 +133,58 @@ std::vector<io_uring_sqe> list_uring_entries(pid_t thread_id) {
   return entries;
 }
 
-// The entries never prove an append. They only decide whether the piece may fill a hole.
-bool may_be_uring_append(const WritePiece& piece) {
-  return std::ranges::any_of(list_uring_entries(piece.thread_id), [&](const io_uring_sqe& entry) {
-    const bool is_write = entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
-                          entry.opcode == IORING_OP_WRITE_FIXED;
-    if (!is_write || (entry.rw_flags & RWF_APPEND) == 0) return false;
-    if ((entry.flags & IOSQE_FIXED_FILE) != 0) return true;
-    const auto descriptor = read_descriptor(piece.thread_id, entry.fd);
-    return !descriptor || descriptor->inode == piece.inode;
+// True if the caller's memory has the bytes of `piece` at `offset` of `segments`.
+bool has_piece_bytes(const WritePiece& piece, const std::vector<Segment>& segments,
+                     uint64_t offset) {
+  std::span<const std::byte> rest = piece.bytes;
+  for (const Segment& segment : segments) {
+    const uint64_t skipped_length = std::min(offset, segment.length);
+    offset -= skipped_length;
+    const auto expected =
+        rest.first(std::min<uint64_t>(rest.size(), segment.length - skipped_length));
+    if (!std::ranges::equal(read_array<std::byte>(piece.thread_id, segment.address + skipped_length,
+                                                  expected.size()),
+                            expected)) {
+      return false;
+    }
+    rest = rest.subspan(expected.size());
+  }
+  return rest.empty();
+}
+
+// True if an entry describes `piece` as a positioned write. The entry of a fixed file names no
+// inode, and that of a splice no bytes.
+bool is_positioned_uring_write(const WritePiece& piece) {
+  std::vector<io_uring_sqe> entries = list_uring_entries(piece.thread_id);
+  // The nearest entry usually matches, and each comparison needs system calls.
+  std::ranges::sort(entries, {},
+                    [&](const io_uring_sqe& entry) { return piece.kernel_offset - entry.off; });
+  return std::ranges::any_of(entries, [&](const io_uring_sqe& entry) {
+    const bool is_splice = entry.opcode == IORING_OP_SPLICE;
+    const bool is_vectored = entry.opcode == IORING_OP_WRITEV;
+    const bool is_write =
+        is_vectored || entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITE_FIXED;
+    if (is_write ? (entry.rw_flags & RWF_APPEND) != 0 : !is_splice) return false;
+    const uint64_t max_length = is_vectored ? kMaxCallBytes : entry.len;
+    if (entry.off != kFilePosition && piece.kernel_offset - entry.off >= max_length) return false;
+    uint64_t begin = entry.off;
+    if ((entry.flags & IOSQE_FIXED_FILE) == 0) {
+      const auto descriptor = read_descriptor(piece.thread_id, entry.fd);
+      if (!descriptor || descriptor->inode != piece.inode) return false;
+      if (begin == kFilePosition) begin = descriptor->position;
+    } else if (is_splice || begin == kFilePosition) {
+      return false;
+    }
+    const uint64_t offset = piece.kernel_offset - begin;
+    return offset < max_length &&
+           (is_splice ||
+            has_piece_bytes(
+                piece, read_segments(piece.thread_id, is_vectored, entry.addr, entry.len), offset));
   });
 }
 
-WriteCall classify_unproven_write(const WritePiece& piece, bool may_be_uring) {
-  if ((piece.open_flags & O_APPEND) != 0) return {WriteKind::kAppend};
-  return {may_be_uring && may_be_uring_append(piece) ? WriteKind::kPossibleAppend
-                                                     : WriteKind::kAmbiguous};
+WriteCall classify_unproven_write(const WritePiece& piece, WriteKind kind) {
+  return {(piece.open_flags & O_APPEND) != 0 ? WriteKind::kAppend : kind};
 }
 
 }  // namespace
@@ -154,7 +204,7 @@ bool WriteCall::ends_short(pid_t thread_id, ByteRange kernel_range) const {
 
 WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
   const auto system_call = read_system_call(piece.thread_id, is_caller_waiting);
-  if (!system_call) return classify_unproven_write(piece, false);
+  if (!system_call) return classify_unproven_write(piece, WriteKind::kAmbiguous);
   // A linked io_uring write with O_DIRECT runs inside any other system call of its thread.
   const bool is_cause = is_caller_waiting && (piece.open_flags & O_DIRECT) == 0 &&
                         system_call->number != SYS_io_submit;
@@ -164,15 +214,21 @@ WriteCall inspect_write_call(const WritePiece& piece, bool is_caller_waiting) {
     WriteCall call{WriteKind::kPositioned};
     if (write.is_append(piece.open_flags))
       call = {WriteKind::kAppend, write.get_byte_count(), write.segments};
-    if (result && result->kind != call.kind) return classify_unproven_write(piece, false);
+    if (result && result->kind != call.kind)
+      return classify_unproven_write(piece, WriteKind::kPossibleAppend);
     if (result && result->byte_count != call.byte_count) call.byte_count.reset();
     if (result) call.segments.clear();
     result = std::move(call);
   }
-  if (result) return *std::move(result);
-  return classify_unproven_write(piece,
-                                 system_call->number == SYS_io_uring_enter ||
-                                     (is_caller_waiting && (piece.open_flags & O_DIRECT) != 0));
+  if (result) {
+    if (result->byte_count > piece.bytes.size())
+      result->call_index = read_write_call_count(piece.thread_id);
+    return *std::move(result);
+  }
+  const bool is_positioned =
+      (is_cause && !may_have_append_flag(*system_call)) || is_positioned_uring_write(piece);
+  return classify_unproven_write(
+      piece, is_positioned ? WriteKind::kAmbiguous : WriteKind::kPossibleAppend);
 }
 
 }  // namespace seamfs

@@ -21,8 +21,9 @@ struct WritePiece {
   bool follows_own_piece = false;  // As in KernelSize::WriteEvidence.
 };
 
-// The last two may each be a positioned write or one with RWF_APPEND. For kPossibleAppend, the
-// caller's io_uring entries suggest the second.
+// The last two may each be a positioned write or one with RWF_APPEND. kAmbiguous may fill a hole:
+// the caller is not visible, or has asked for a positioned write of these bytes. kPossibleAppend
+// must be at the end of the file.
 enum class WriteKind { kPositioned, kAppend, kAmbiguous, kPossibleAppend };
 
 struct WriteCall {
@@ -34,6 +35,8 @@ struct WriteCall {
   WriteKind kind = WriteKind::kAmbiguous;
   std::optional<uint64_t> byte_count;  // Of a whole append, if known.
   std::vector<Segment> segments;       // Likewise.
+  // Of an append of several pieces, if known. It differs in the thread's next call.
+  std::optional<uint64_t> call_index;
 
   // Returns whether the kernel ends the append after `kernel_range`, the range of its pieces so
   // far, because of RLIMIT_FSIZE or an unreadable address. No request reports that.

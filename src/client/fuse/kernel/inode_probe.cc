@@ -64,14 +64,13 @@ Result<struct statx> InodeProbe::look_up_inode(InodeId inode, Duration timeout) 
   return attributes;
 }
 
-Status InodeProbe::look_up_path(const std::filesystem::path& path, Duration timeout) {
+Result<struct statx> InodeProbe::look_up_path(const std::filesystem::path& path, Duration timeout) {
   const auto call = [full_path = mount_point_ / path](const char* /*secret_path*/,
                                                       struct statx* attributes) {
-    return statx(AT_FDCWD, full_path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_TYPE,
-                 attributes);
+    return statx(AT_FDCWD, full_path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW,
+                 STATX_BASIC_STATS, attributes);
   };
-  SEAMFS_RETURN_IF_ERROR(run_call(call, "", timeout));
-  return {};
+  return run_call(call, "", timeout);
 }
 
 uint64_t InodeProbe::RunningLookups::get_min_size(InodeId inode) const {

@@ -43,8 +43,8 @@ class InodeProbe {
   void cache_directory(Duration timeout);
   // Sends a LOOKUP, and returns the attributes that the kernel has cached afterwards.
   [[nodiscard]] Result<struct statx> look_up_inode(InodeId inode, Duration timeout);
-  // Makes the kernel resolve `path`, which is relative to the mount point.
-  Status look_up_path(const std::filesystem::path& path, Duration timeout);
+  // As look_up_inode(), for `path`, which is relative to the mount point.
+  Result<struct statx> look_up_path(const std::filesystem::path& path, Duration timeout);
   // False if the last look_up_inode() has not found the mount, as after a lazy unmount.
   [[nodiscard]] bool has_mount_point() const { return has_mount_point_; }
   // Returns the size for the reply to that LOOKUP: the minimum of `get_size()` and the sizes of the

@@ -2,14 +2,13 @@
 
 namespace seamfs {
 
-void KernelInode::set_permissions(const Permissions& permissions) {
-  const std::lock_guard lock(mutex_);
-  permissions_ = permissions;
-}
-
-bool KernelInode::has_permissions(const Permissions& permissions) const {
-  const std::lock_guard lock(mutex_);
-  return permissions_ == permissions;
+void KernelInode::record_forced_reply(RequestOrigin origin, const wire::Inode& inode,
+                                      uint64_t reply_size) {
+  size.record_setattr_reply(origin, reply_size);
+  // InodeProbe can take only the lock of a regular file.
+  if (S_ISREG(inode.mode())) {
+    permissions.record_forced_reply(get_permissions(inode), origin.thread_id);
+  }
 }
 
 void KernelInode::set_entry(EntryName entry) {
@@ -38,7 +37,7 @@ std::shared_ptr<KernelInode> KernelInodes::add_lookup(const wire::Inode& inode) 
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[inode.id()];
   if (entry.lookup_count++ == 0) {
-    entry.inode = std::make_shared<KernelInode>(inode.id(), get_permissions(inode));
+    entry.inode = std::make_shared<KernelInode>(inode.id());
     entry.inode->parent = inode.parent();
   }
   return entry.inode;

@@ -9,18 +9,12 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <tuple>
 
+#include "client/fuse/kernel/kernel_permissions.h"
 #include "client/fuse/kernel/kernel_size.h"
 #include "client/fuse/shared_query.h"
 
 namespace seamfs {
-
-using Permissions = std::tuple<mode_t, uid_t, gid_t>;
-
-inline Permissions get_permissions(const wire::Inode& inode) {
-  return {inode.mode(), inode.uid(), inode.gid()};
-}
 
 struct EntryName {
   InodeId parent = 0;
@@ -32,11 +26,11 @@ struct EntryName {
 // The mount's state for an inode in the kernel's cache. Thread-safe.
 class KernelInode {
  public:
-  explicit KernelInode(InodeId inode_id, Permissions permissions = {})
-      : id(inode_id), permissions_(std::move(permissions)) {}
+  explicit KernelInode(InodeId inode_id) : id(inode_id) {}
 
   const InodeId id;
   KernelSize size;
+  KernelPermissions permissions;
   SharedQuery attribute_query;
   std::mutex raise_mutex;  // Held from reading the known size until the kernel has it.
   std::atomic<uint64_t> notified_size = 0;  // Of the notification in progress, or 0.
@@ -51,9 +45,8 @@ class KernelInode {
   std::atomic<int64_t> modification_time_ns = 0;
   std::atomic<InodeId> parent = 0;  // Of a directory's dentry, or 0 if that is not known.
 
-  // Records what the kernel is known to have cached.
-  void set_permissions(const Permissions& permissions);
-  [[nodiscard]] bool has_permissions(const Permissions& permissions) const;
+  // Call before a reply to SETATTR or LINK, whose values the kernel applies unconditionally.
+  void record_forced_reply(RequestOrigin origin, const wire::Inode& inode, uint64_t reply_size);
   // Records where a directory's dentry is known to be. Also sets `parent`.
   void set_entry(EntryName entry);
   [[nodiscard]] EntryName get_entry() const;
@@ -63,7 +56,6 @@ class KernelInode {
 
  private:
   mutable std::mutex mutex_;
-  Permissions permissions_;
   EntryName entry_;
   std::unique_ptr<wire::Inode> last_attributes_;
 };

@@ -43,10 +43,12 @@ KernelSize::Snapshot KernelSize::take_snapshot() {
 
 bool KernelSize::needs_locked_request(RequestOrigin origin) {
   const std::lock_guard lock(mutex_);
-  if (origin.thread_id == 0) {
-    if (sizes_.has_superseded_size()) return true;
-  } else if (forced_size_ && forced_size_->thread_id == origin.thread_id) {
+  if (origin.thread_id != 0 && forced_size_ && forced_size_->thread_id == origin.thread_id) {
     clear_forced_size();
+  }
+  // A barrier covers only its own thread.
+  if ((origin.thread_id == 0 || expects_unproven_writes_) && sizes_.has_superseded_size()) {
+    return true;
   }
   return forced_size_ && (forced_size_->size > known_size_ ||
                           (forced_size_->can_lower && forced_size_->size < known_size_));
@@ -99,12 +101,18 @@ void KernelSize::add_writable_handle(HandleId handle) {
   writable_handles_[handle] = sizes_.advance_sequence();
 }
 
+void KernelSize::expect_unproven_writes() {
+  const std::lock_guard lock(mutex_);
+  expects_unproven_writes_ = true;
+}
+
 void KernelSize::remove_handle(HandleId handle) {
   const std::lock_guard lock(mutex_);
   if (writable_handles_.erase(handle) == 0 || !writable_handles_.empty()) return;
   if (forced_size_ && !forced_size_->can_lower) clear_forced_size();
   sizes_.erase_superseded();
   barriers_ = {};
+  expects_unproven_writes_ = false;
   last_piece_.reset();
 }
 

@@ -79,6 +79,9 @@ class KernelSize {
   void record_barrier(RequestOrigin origin);
   void record_locked_request();
   void add_writable_handle(HandleId handle);
+  // Until the last writable handle is removed, a write may be asynchronous. It would be refused at
+  // a superseded size, so those need a locked request.
+  void expect_unproven_writes();
   void remove_handle(HandleId handle);
 
   // Call for each WRITE, in the kernel's order.
@@ -137,6 +140,7 @@ class KernelSize {
   std::optional<AppendPiece> last_piece_;
   std::optional<uint64_t> failed_call_end_;
   bool has_abandoned_write_ = false;
+  bool expects_unproven_writes_ = false;
   std::optional<ByteRange> unanswered_write_;
 };
 

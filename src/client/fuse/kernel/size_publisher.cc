@@ -74,6 +74,11 @@ bool has_unknown_end(const FileAttributes& attributes) {
   return attributes.is_size_hidden || attributes.is_size_lower_bound;
 }
 
+// An unlink may hold the lock of the root directory while it waits for the inode lock.
+bool can_wait_for_root(RequestOrigin origin) {
+  return origin.request_id != 0 && !origin.has_inode_lock;
+}
+
 }  // namespace
 
 Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
@@ -124,6 +129,12 @@ uint64_t SizePublisher::prepare_reply(KernelInode& inode) {
 }
 
 uint64_t SizePublisher::prepare_probe_reply(KernelInode& inode, const InodeProbe::Name& name) {
+  // A reply that can only raise the size would skip prepare_growth().
+  if (const KernelSize::Snapshot snapshot = inode.size.take_snapshot();
+      inode.has_pages && snapshot.may_be_smaller && !snapshot.may_be_larger &&
+      !snapshot.is_lowering_pending) {
+    notifier_.invalidate_attributes(inode.id);
+  }
   return probe_.record_reply(name, [&] { return inode.size.take_snapshot().size_limit; });
 }
 
@@ -259,17 +270,32 @@ Status SizePublisher::prepare_short_read(KernelInode& inode, ByteRange range, ui
 }
 
 // The kernel checks permissions against its cache, and ignores a reply after a notification.
-Status SizePublisher::publish_permissions(KernelInode& inode, bool waits_for_root) {
+Status SizePublisher::publish_permissions(KernelInode& inode, const wire::Inode& current,
+                                          RequestOrigin origin) {
+  Permissions expected = get_permissions(current);
+  inode.permissions.record_request(origin.thread_id);
+  if (inode.permissions.is_confirmed(expected)) return {};
+  if (!origin.has_inode_lock && inode.permissions.needs_locked_request(expected)) {
+    probe_.lock_inode(inode.id, kProbeTimeout);
+  }
+  auto sequence = inode.permissions.start_check(expected);
+  raise_size(inode);
   bool is_unmapped = false;
-  Status status = repeat_lookup(inode.id, waits_for_root, [&](const struct statx& cached) {
-    const auto current = client_.call(&Client::get_inode, inode.id);
-    if (!current) return true;
-    const Permissions permissions{cached.stx_mode, cached.stx_uid, cached.stx_gid};
-    inode.set_permissions(permissions);
-    // An ID outside the mount's user namespace never appears in the kernel's attributes.
-    is_unmapped = cached.stx_uid == kOverflowId || cached.stx_gid == kOverflowId;
-    return permissions == get_permissions(*current);
-  });
+  Status status =
+      repeat_lookup(inode.id, can_wait_for_root(origin), [&](const struct statx& cached) {
+        if (Permissions{cached.stx_mode, cached.stx_uid, cached.stx_gid} == expected) {
+          inode.permissions.finish_check(sequence);
+          return true;
+        }
+        // An ID outside the mount's user namespace never appears in the kernel's attributes.
+        is_unmapped = cached.stx_uid == kOverflowId || cached.stx_gid == kOverflowId;
+        const auto newest = client_.call(&Client::get_inode, inode.id);
+        if (!newest) return true;
+        expected = get_permissions(*newest);
+        sequence = inode.permissions.start_check(expected);
+        raise_size(inode);
+        return Permissions{cached.stx_mode, cached.stx_uid, cached.stx_gid} == expected;
+      });
   if (!status && is_unmapped) status.error().code = ESTALE;
   return status;
 }
@@ -302,8 +328,7 @@ Status SizePublisher::repeat_lookup(InodeId inode, bool waits_for_root,
 Result<FileAttributes> SizePublisher::refresh_size(KernelInode& inode, RequestOrigin origin) {
   auto attributes = query_attributes(inode);
   if (!attributes || !S_ISREG(attributes->inode.mode())) return attributes;
-  // An unlink may hold the lock of the root directory while it waits for the inode lock.
-  const bool waits_for_root = origin.request_id != 0 && !origin.has_inode_lock;
+  const bool waits_for_root = can_wait_for_root(origin);
   SEAMFS_RETURN_IF_ERROR(publish_size(inode, waits_for_root));
   // The first round may only turn an outdated reply into a superseded size.
   for (int round = 0;
@@ -313,9 +338,7 @@ Result<FileAttributes> SizePublisher::refresh_size(KernelInode& inode, RequestOr
   }
   // Another locked request may have ended a SETATTR since the last attempt.
   SEAMFS_RETURN_IF_ERROR(publish_size(inode, waits_for_root));
-  if (!inode.has_permissions(get_permissions(attributes->inode))) {
-    SEAMFS_RETURN_IF_ERROR(publish_permissions(inode, waits_for_root));
-  }
+  SEAMFS_RETURN_IF_ERROR(publish_permissions(inode, attributes->inode, origin));
   inode.size.record_barrier(origin);
   // Growth since the query may not have reached the kernel, and a mapping would get SIGBUS there.
   // The caller then gets the queried size, which the kernel must not apply.

@@ -42,7 +42,12 @@ class SizePublisher {
   void publish_under_lock(KernelInode& inode);
   // lower_size() for a READ of the pages in `range` that has met the end of the file at `end`.
   Status prepare_short_read(KernelInode& inode, ByteRange range, uint64_t end);
-  // query_attributes() and publish_size(). `origin` must be outside any write.
+  // Gives the kernel the current mode and owner of a regular file, unless it is known to have those
+  // of `current`. Fails as lower_size().
+  Status publish_permissions(KernelInode& inode, const wire::Inode& current,
+                             RequestOrigin origin = {});
+  // query_attributes(), publish_size() and publish_permissions(). `origin` must be outside any
+  // write.
   Result<FileAttributes> refresh_size(KernelInode& inode, RequestOrigin origin = {});
 
   // Return the size for a reply to GETATTR or LOOKUP, and to the LOOKUP of the probe's `name`.
@@ -60,7 +65,6 @@ class SizePublisher {
   Status lower_size_for_read(KernelInode& inode, ByteRange range);
   Status wait_for_excess_reply(KernelInode& inode, ByteRange range);
   void prepare_growth(KernelInode& inode, uint64_t old_size, uint64_t new_size);
-  Status publish_permissions(KernelInode& inode, bool waits_for_root);
   // No notification lowers a size, so this repeats a LOOKUP until the kernel has applied a reply.
   Status repeat_lookup(InodeId inode, bool waits_for_root,
                        absl::FunctionRef<bool(const struct statx&)> is_applied);

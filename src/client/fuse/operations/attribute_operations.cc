@@ -17,6 +17,8 @@ namespace {
 // stopped mount sends no notification. Otherwise a size changes without a revoke (P4).
 int send_attributes(fuse_req_t request, KernelInode& inode, const FileAttributes& attributes,
                     TimePoint lease_end) {
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  get_kernel_permissions(mount, inode).record_reply(get_permissions(attributes.inode));
   inode.modification_time_ns = attributes.inode.modification_time_ns();
   inode.set_last_attributes(attributes.inode);
   return reply_with_attributes(request, make_stat(attributes), lease_end);
@@ -82,6 +84,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
     // The permission check of a probe needs no times, for which it could wait for a manager.
     const auto root = request.mount.client.call(&Client::get_inode, inode);
     SEAMFS_RETURN_IF_ERROR(root);
+    request.mount.root_permissions.record_reply(get_permissions(*root));
     const struct stat result = make_stat({*root});
     request.reply(fuse_reply_attr, &result, /*attr_timeout=*/0);
     return {};
@@ -101,8 +104,12 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* file) 
     // SEEK_END would return the kernel's size, which SizePublisher keeps at the maximum.
     return make_error(EIO, "inode={} may have lost its end", inode);
   }
-  if (S_ISDIR(attributes->inode.mode()) && attributes->inode.link_count() != 0)
+  if (S_ISDIR(attributes->inode.mode()) && attributes->inode.link_count() != 0) {
     refresh_parent(request.mount, *kernel_inode, attributes->inode);
+    if (!is_probe_request(request)) {
+      publish_directory_permissions(request.mount, *kernel_inode, attributes->inode);
+    }
+  }
   request.reply(send_attributes, std::ref(*kernel_inode), std::cref(*attributes), lease_end);
   return {};
 }
@@ -168,6 +175,11 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   record_locked_request(request, inode.id);
   if (is_ambiguous) return confirm_size(request, inode, file->fh, size);
+  if (file == nullptr) {
+    const auto attributes = client.call(&Client::get_inode, inode.id);
+    SEAMFS_RETURN_IF_ERROR(attributes);
+    SEAMFS_RETURN_IF_ERROR(check_not_deleted(request.mount, *attributes));
+  }
   // The handle confines the truncate to the current session.
   const auto handle =
       file != nullptr ? Result<HandleId>(file->fh) : open_inode(client, inode.id, O_WRONLY);
@@ -225,6 +237,10 @@ Status change_attributes(Request& request, const std::shared_ptr<KernelInode>& k
   const InodeId inode = kernel_inode->id;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     SEAMFS_RETURN_IF_ERROR(change_size(request, *kernel_inode, file, values->st_size));
+  } else if ((fields & (FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME)) != 0) {
+    constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+    SEAMFS_RETURN_IF_ERROR(
+        check_time_change(request, *kernel_inode, (fields & kTouchFields) == kTouchFields));
   }
   if (const auto changes = make_changes(*values, fields); changes.ByteSizeLong() > 0) {
     SEAMFS_RETURN_IF_ERROR(call_for_caller(request, &Client::set_attributes, inode, changes));
@@ -241,7 +257,7 @@ Status change_attributes(Request& request, const std::shared_ptr<KernelInode>& k
   const auto send_reply = [&](uint64_t size) {
     attributes->size = size;
     request.reply([&](fuse_req_t fuse_request) {
-      kernel_inode->size.record_setattr_reply(request.origin, size);
+      kernel_inode->record_forced_reply(request.origin, attributes->inode, size);
       return send_attributes(fuse_request, *kernel_inode, *attributes, TimePoint::min());
     });
   };
@@ -277,7 +293,10 @@ Status handle_statfs(Request& request, fuse_ino_t inode) {
 
 std::shared_ptr<KernelInode> record_locked_request(Request& request, InodeId inode) {
   auto kernel_inode = request.mount.inodes.get_inode(inode);
-  if (request.check_unanswered()) kernel_inode->size.record_locked_request();
+  if (request.check_unanswered()) {
+    kernel_inode->size.record_locked_request();
+    kernel_inode->permissions.record_locked_request();
+  }
   return kernel_inode;
 }
 

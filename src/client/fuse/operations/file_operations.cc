@@ -53,7 +53,11 @@ Status reply_with_handle(Request& request, InodeId inode, HandleId handle, bool 
   MountState& mount = request.mount;
   const int access_mode = file->flags & O_ACCMODE;
   if (access_mode != O_WRONLY) mount.refresher.add_handle(inode, handle);
-  if (access_mode != O_RDONLY) mount.inodes.get_inode(inode)->size.add_writable_handle(handle);
+  if (access_mode != O_RDONLY) {
+    const auto kernel_inode = mount.inodes.get_inode(inode);
+    kernel_inode->size.add_writable_handle(handle);
+    if ((file->flags & O_DIRECT) != 0) kernel_inode->size.expect_unproven_writes();
+  }
   record_opening_process(request, inode, handle);
   file->fh = handle;
   Status status = mount.pages.open_file(*mount.inodes.get_inode(inode), is_sealed, *file);
@@ -65,6 +69,9 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   const auto attributes = request.mount.client.call(&Client::get_inode, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(check_seal(*attributes, file->flags));
+  if ((get_required_access(file->flags) & W_OK) != 0) {
+    SEAMFS_RETURN_IF_ERROR(check_not_deleted(request.mount, *attributes));
+  }
   if (request.caller.uid != 0) {  // The kernel does not do this for direct_io.
     SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, *attributes, file->flags));
   }
@@ -74,25 +81,13 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* file) {
                            [&] { return request.reply(fuse_reply_open, file); });
 }
 
-// False also if that depends on groups or capabilities that /proc hides.
-bool has_access(const Request& request, const wire::Inode& inode, unsigned access) {
-  const auto is_granted = [&](int shift) { return (inode.mode() >> shift & access) == access; };
-  const fuse_ctx& caller = request.caller;
-  if (can_override_permissions(caller.pid)) return true;
-  if (caller.uid == inode.uid()) return is_granted(6);
-  if (caller.gid == inode.gid()) return is_granted(3);
-  const auto groups = read_groups(caller.pid);
-  if (!groups) return is_granted(3) && is_granted(0);
-  return is_granted(std::ranges::count(*groups, inode.gid()) > 0 ? 3 : 0);
-}
-
 // For a file that another node has created since the lookup. The kernel takes it as new: it checks
 // no permission, truncates nothing, and applies the reply's size unconditionally. Every other case
 // fails with ESTALE, on which the kernel repeats the open.
 Status check_existing_file(Request& request, InodeId parent, const wire::Inode& inode, int flags) {
   if (S_ISDIR(inode.mode())) return make_error(EISDIR, "inode={} is a directory", inode.id());
   bool is_allowed = S_ISREG(inode.mode()) && !request.mount.inodes.contains(inode.id()) &&
-                    has_access(request, inode, get_required_access(flags));
+                    find_access(request, inode, get_required_access(flags)).value_or(false);
   if (is_allowed && (flags & O_TRUNC) != 0 && inode.uid() != request.caller.uid) {
     // The kernel applies fs.protected_regular only after the reply.
     const auto directory = request.mount.client.call(&Client::get_inode, parent);
@@ -225,7 +220,9 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* file) 
   MountState& mount = request.mount;
   mount.appender.release_handle(inode, file->fh);
   release_handle_locks(request, inode, file->fh);
-  return close_handle(mount, inode, file->fh);
+  Status status = close_handle(mount, inode, file->fh);
+  if ((file->flags & O_ACCMODE) != O_RDONLY) mount.losses.record_close(status);
+  return status;
 }
 
 Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
@@ -257,6 +254,14 @@ Status handle_lseek(Request& request, fuse_ino_t inode, off_t offset, int whence
 }
 
 }  // namespace
+
+Status check_not_deleted(MountState& mount, const wire::Inode& file) {
+  if (file.link_count() != 0) return {};
+  bool is_open = false;
+  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(file.id()); });
+  if (is_open) return {};
+  return make_error(ESTALE, "inode={} was deleted", file.id());
+}
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = run_handler<handle_open, HandlerKind::kControl>;

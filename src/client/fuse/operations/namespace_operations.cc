@@ -33,19 +33,12 @@ Result<std::filesystem::path> find_path(MountState& mount, const EntryName& entr
   return path;
 }
 
-// Returns 0 or the errno of the kernel's lookup of `entry`.
-int look_up_in_kernel(MountState& mount, const EntryName& entry, Duration timeout) {
-  const auto path = find_path(mount, entry);
-  const Status status =
-      path ? mount.probe.look_up_path(*path, timeout) : std::unexpected(path.error());
-  return status ? 0 : status.error().code;
-}
-
 // Makes the kernel move the dentry of `inode` to `entry`, from a thread that holds no lock. The
 // kernel only tries the locks of the old parent and of renames, and otherwise reports ESTALE.
 int try_move_dentry(MountState& mount, KernelInode& inode, const EntryName& entry,
                     Duration timeout = kPathLookupTimeout) {
-  const int error_code = look_up_in_kernel(mount, entry, timeout);
+  const auto cached = look_up_in_kernel(mount, entry, timeout);
+  const int error_code = cached ? 0 : cached.error().code;
   if (error_code != ESTALE && error_code != ETIMEDOUT && error_code != ENOENT &&
       error_code != EXDEV) {
     inode.set_entry(entry);
@@ -62,7 +55,7 @@ void force_dentry_move(Request& request, KernelInode& inode, const EntryName& en
   const EntryName old_entry = inode.get_entry();
   int error_code = try_move_dentry(mount, inode, entry);
   // This frees the old dentry unless it is in use, and the move then needs no lock.
-  if (error_code == ESTALE) look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+  if (error_code == ESTALE) std::ignore = look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
   auto deadline = Clock::now() + kPathLookupTimeout;
   while (error_code == ESTALE && Clock::now() < deadline && request.check_unanswered()) {
     std::this_thread::sleep_for(kMoveRetryInterval);
@@ -209,6 +202,10 @@ Status handle_lookup(Request& request, fuse_ino_t parent, const char* name) {
     if (inode->link_count() > 1) kernel_inode->has_had_hard_links = true;
     if (kernel_inode->has_had_hard_links && !kernel_inode->has_pages)
       sizes.raise_size(*kernel_inode);
+    // The checks of chmod, chown, utimes and the sticky bit send no GETATTR. The caller may hold
+    // the lock of the root, so the origin has no request ID.
+    std::ignore =
+        sizes.publish_permissions(*kernel_inode, *inode, {.thread_id = request.caller.pid});
   }
   fuse_entry_param entry = register_entry(request.mount, {*inode, inode->symlink_target().size()});
   if (is_file_handle && entry.ino == request.mount.root.get_inode()) entry.ino = kRootInode;
@@ -273,7 +270,7 @@ Status handle_link(Request& request, fuse_ino_t parent, const char* name, fuse_i
   mount.sizes.reply_to_setattr(*kernel_inode, [&](uint64_t size) {
     entry.attr.st_size = static_cast<off_t>(size);
     request.reply([&](fuse_req_t fuse_request) {
-      kernel_inode->size.record_setattr_reply(request.origin, size);
+      kernel_inode->record_forced_reply(request.origin, *linked, size);
       return fuse_reply_entry(fuse_request, &entry);
     });
   });
@@ -341,6 +338,13 @@ bool resolve_root(Request& request) {
   return status.has_value();
 }
 
+Result<struct statx> look_up_in_kernel(MountState& mount, const EntryName& entry,
+                                       Duration timeout) {
+  const auto path = find_path(mount, entry);
+  SEAMFS_RETURN_IF_ERROR(path);
+  return mount.probe.look_up_path(*path, timeout);
+}
+
 bool is_probe_request(const Request& request) {
   return tgkill(getpid(), request.caller.pid, 0) == 0;
 }
@@ -360,6 +364,7 @@ fuse_entry_param make_probe_directory_entry() {
 
 fuse_entry_param register_entry(MountState& mount, FileAttributes attributes) {
   const auto inode = mount.inodes.add_lookup(attributes.inode);
+  get_kernel_permissions(mount, *inode).record_reply(get_permissions(attributes.inode));
   // The times of a lookup may be older than those of the last GETATTR.
   if (!inode->get_last_attributes()) inode->set_last_attributes(attributes.inode);
   if (S_ISREG(attributes.inode.mode())) {
@@ -393,12 +398,12 @@ bool update_dentry(MountState& mount, InodeId directory) {
   if (!name) {
     // A lookup that finds another inode or none drops the dentry.
     if (name.error().code == ESTALE || name.error().code == EACCES)
-      look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+      std::ignore = look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
     return true;
   }
   const EntryName entry{name->directory, name->name};
   if (entry != old_entry && try_move_dentry(mount, *inode, entry) == EXDEV) {
-    look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
+    std::ignore = look_up_in_kernel(mount, old_entry, kPathLookupTimeout);
     return true;
   }
   return name->is_leased && inode->get_entry() == entry;
@@ -411,7 +416,7 @@ void finish_directory_move(Request& request, const EntryName& entry) {
   if (inode->parent != 0) return;
   force_dentry_move(request, *inode, move->entry);
   // The call may use further directories that have moved, and has no second retry.
-  if (inode->parent != 0) request.mount.directories.update_recent_dentries();
+  if (inode->parent != 0) request.mount.directories.update_recent_inodes();
 }
 
 void add_namespace_operations(fuse_lowlevel_ops& operations) {

@@ -4,12 +4,13 @@
 #include "client/fuse/appender.h"
 #include "client/fuse/caller.h"
 #include "client/fuse/device_filter.h"
-#include "client/fuse/directory_follower.h"
+#include "client/fuse/inode_follower.h"
 #include "client/fuse/kernel/kernel_inodes.h"
 #include "client/fuse/kernel/page_cache.h"
 #include "client/fuse/kernel/size_refresher.h"
 #include "client/fuse/lock_registry.h"
 #include "client/fuse/lookup_history.h"
+#include "client/fuse/loss_record.h"
 #include "client/fuse/mount_root.h"
 #include "client/fuse/name_resolver.h"
 #include "client/fuse/request.h"
@@ -24,6 +25,9 @@ namespace seamfs {
 // Moves or drops the dentry of a directory that another node has renamed or removed. Returns false
 // if the directory may still change without a revoke, or the kernel could not move the dentry.
 bool update_dentry(MountState& mount, InodeId directory);
+// Gives the kernel the mode and owner of a directory or open file that another node has changed.
+// Returns false if they may still change without a revoke.
+bool update_permissions(MountState& mount, InodeId inode_id);
 
 // The user data of the FUSE session.
 struct MountState {
@@ -33,16 +37,21 @@ struct MountState {
   DeviceFilter device;
   KernelNotifier notifier;
   LockRegistry locks;
+  LossRecord losses;
   KernelInodes inodes;
   SizePublisher sizes{client, notifier, probe};
-  SizeRefresher refresher{inodes, sizes};
+  SizeRefresher refresher{client, inodes, sizes};
   PageCache pages{client, notifier, sizes};
   Appender appender{client};
   NameResolver names{client};
   LookupHistory lookups;
   RequestTable requests;
   RequestPoller poller;
-  DirectoryFollower directories{client, [this](InodeId id) { return update_dentry(*this, id); }};
+  KernelPermissions root_permissions;  // The kernel does not look up the root.
+  InodeFollower directories{client, &Client::set_directory_handler,
+                            [this](InodeId id) { return update_dentry(*this, id); }};
+  InodeFollower owners{client, &Client::set_permission_handler,
+                       [this](InodeId id) { return update_permissions(*this, id); }};
 };
 
 // Otherwise replies with the error. Waits for the cluster if the mount has started without it.
@@ -86,6 +95,21 @@ void refresh_parent(MountState& mount, KernelInode& inode, const wire::Inode& di
 // case the kernel could not and repeats the call. `entry` is empty for a GETATTR.
 void finish_directory_move(Request& request, const EntryName& entry = {});
 
+// Returns the attributes that the kernel has cached after its lookup of `entry`.
+Result<struct statx> look_up_in_kernel(MountState& mount, const EntryName& entry, Duration timeout);
+
+KernelPermissions& get_kernel_permissions(MountState& mount, KernelInode& inode);
+// As SizePublisher::publish_permissions(). If the directory's path cannot be resolved at once, the
+// kernel gets only the replies.
+void publish_directory_permissions(MountState& mount, KernelInode& inode,
+                                   const wire::Inode& current);
+// `access` combines R_OK, W_OK and X_OK. Returns nothing if that depends on groups that /proc
+// hides.
+std::optional<bool> find_access(const Request& request, const wire::Inode& inode, unsigned access);
+// Repeats the kernel's check for a SETATTR of times, which may have used an earlier owner.
+// `is_touch` means that both become the current time.
+Status check_time_change(Request& request, KernelInode& inode, bool is_touch);
+
 // Makes a change whose ownership check the manager repeats. Reads the caller's capabilities only
 // after a refusal.
 template <typename... Arguments>
@@ -102,6 +126,10 @@ Status call_for_caller(Request& request, const Arguments&... arguments) {
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   return send_call();
 }
+
+// Fails with ESTALE for a deleted file that this node does not have open. A file handle can still
+// reach it through the kernel's cache, and a change would alter what the trash restores.
+Status check_not_deleted(MountState& mount, const wire::Inode& file);
 
 // For a change of the file's content. Does nothing if the caller is root. Without managers it
 // returns after a timeout, and the removal stays queued.

@@ -30,6 +30,7 @@ Result<WriteCall> classify_write(Request& request, const WritePiece& piece,
   if (!evidence.may_be_append && (piece.open_flags & O_APPEND) == 0) {
     return WriteCall{WriteKind::kPositioned};
   }
+  wait_at_hold_point("write_inspection");
   WriteCall call = inspect_write_call(piece, evidence.is_locked);
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   return call;
@@ -66,6 +67,7 @@ Status check_file_end(MountState& mount, KernelInode& inode, uint64_t offset) {
 Result<ByteRange> write_piece(MountState& mount, KernelInode& inode, const WritePiece& piece,
                               const WriteCall& call) {
   if (call.kind == WriteKind::kAppend) return mount.appender.append_piece(piece, call);
+  if (call.kind != WriteKind::kPositioned) inode.size.expect_unproven_writes();
   if (call.kind == WriteKind::kPossibleAppend) {
     SEAMFS_RETURN_IF_ERROR(check_file_end(mount, inode, piece.kernel_offset));
   }
@@ -95,6 +97,7 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   auto evidence = inode->size.start_write(request.origin, file->fh, {piece.kernel_offset, end});
   piece.follows_own_piece = evidence.follows_own_piece;
   if (evidence.may_be_append && mount.appender.is_next_piece(piece)) evidence.is_locked = true;
+  if (evidence.is_locked) inode->permissions.record_locked_request();
 
   const auto call = classify_write(request, piece, evidence);
   // Earlier replies belong to calls that have ended, so no READ needs to wait for this one.

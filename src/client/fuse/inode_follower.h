@@ -10,18 +10,21 @@
 
 namespace seamfs {
 
-// Updates the dentry of each directory whose name has lost its lease. The kernel answers getcwd()
-// and resolves ".." from dentries, without a request. Thread-safe.
-class DirectoryFollower {
+// Updates what the kernel uses without a request, for each inode that has lost its lease. It
+// answers getcwd() and resolves ".." from dentries, and checks fchmod() against its owner.
+// Thread-safe.
+class InodeFollower {
  public:
   // Returns false if the update must be repeated later.
-  using Updater = std::function<bool(InodeId directory)>;
+  using Updater = std::function<bool(InodeId inode)>;
+  // The method that sets the Client's handler for those inodes.
+  using HandlerSetter = void (Client::*)(std::function<void(InodeId)>);
 
-  DirectoryFollower(BlockingClient& client, Updater update_dentry);
-  ~DirectoryFollower();
+  InodeFollower(BlockingClient& client, HandlerSetter set_handler, Updater update_inode);
+  ~InodeFollower();
 
   // Makes the newest of the pending updates on the calling thread.
-  void update_recent_dentries();
+  void update_recent_inodes();
 
  private:
   struct Update {
@@ -29,11 +32,12 @@ class DirectoryFollower {
     Duration delay{};  // Before the next attempt.
   };
 
-  void add_directory(InodeId directory);
+  void add_inode(InodeId inode);
   void run_updates(const std::stop_token& stop_token);
 
   BlockingClient& client_;
-  const Updater update_dentry_;
+  const HandlerSetter set_handler_;
+  const Updater update_inode_;
   std::mutex mutex_;
   std::condition_variable_any update_added_;
   std::map<InodeId, Update> updates_;  // Includes the one in progress.

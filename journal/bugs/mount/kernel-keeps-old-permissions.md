@@ -1,0 +1,17 @@
+# The kernel kept an old mode or owner
+
+- **Found by** a tester (a model), on b63f1d44.
+- **Symptom.** Another user overwrote a file after `chmod 0600` had returned on another node. After a remote `chown`, the new owner's `chmod`
+  failed, and the former owner's `utimes` succeeded.
+- **Causes.** The mount's record of the kernel's values changed only with its own probe, and not with the replies to SETATTR, LINK, LOOKUP or GETATTR.
+  After an extending write the mount makes the kernel ignore the last two. `setattr_prepare` and the sticky bit's check use the cached owner without a GETATTR,
+  and by descriptor without any request.
+- **Fix.**
+  - Every reply goes through `KernelPermissions`. Other values make the record unconfirmed until a probe has read them from the kernel, or a later request proves that it has applied a SETATTR.
+  - LOOKUP publishes them too, and GETATTR also those of a directory, by its path.
+  - When a directory or open file loses its lease, a thread takes a new one and publishes a change.
+  - The mount repeats the check for a change of times. The manager repeats those for modes, owners and the sticky bit.
+- **Tests.** `tests/cluster/test_mount_cached_permissions.py` and `KernelPermissionsTest`. No test forces a late GETATTR reply for a directory.
+- **Cost.** One request from each mount that has the file open, after each change of its mode, owner, name or extended attributes, and after a manager failover. One probe after a directory's `chmod`.
+- **Limit.** Until that thread has run, the new owner's `fchmod` fails with `EPERM`. No request precedes the check, and only a mount without `default_permissions` skips it (`ATTR_FORCE` in `fuse_do_setattr`).
+  A descriptor with `O_PATH` is not followed. A caller that `/proc` hides cannot use `CAP_FOWNER` for times unless it is root, as for `chmod`.
