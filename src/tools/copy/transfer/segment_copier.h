@@ -28,12 +28,16 @@ class SegmentCopier {
   Status verify_retained_bytes(const std::vector<PieceTask>& tasks);
   Status update_copy_token();
   Status copy_piece(PieceTask& task);
+  // Fills the holes of `piece` with the bytes that an earlier run has salvaged.
+  Status add_salvaged_bytes(Piece& piece);
   // These return the ranges to write, after keeping the bytes that this will replace.
   Result<RangeSet> prepare_in_place(const PieceTask& task, const Piece& piece,
                                     const Contents& contents);
   Result<RangeSet> prepare_upload(PieceTask& task, const Piece& piece, const Contents& contents);
   // Returns the blocks in which `piece` does not have all recorded bytes.
   [[nodiscard]] RangeSet list_replaced_blocks(const Piece& piece, const Contents& contents) const;
+  // Fails if the copy is write-once and would refuse `piece` in place of `old_piece`.
+  [[nodiscard]] Status check_overwrite(const Piece& old_piece, const Piece& piece) const;
   Status keep_blocks(const Piece& old_piece, const RangeSet& blocks);
   // Returns where the stored bytes of `range` differ from `record_`.
   Result<RangeSet> find_stored_differences(ByteRange range);
@@ -49,8 +53,9 @@ class SegmentCopier {
   PendingBytes& pending_;
   Context& context_;
   SegmentRecord old_record_;
-  bool may_be_damaged_ = false;  // The data may lack bytes that `old_record_` describes.
-  std::mutex mutex_;             // Guards the next two.
+  bool may_be_damaged_ = false;   // The data may lack bytes that `old_record_` describes.
+  bool repeats_salvage_ = false;  // `old_record_` is a part of the same damaged segment.
+  std::mutex mutex_;              // Guards the next two.
   SegmentRecord record_;
   uint64_t rewind_offset_ = kMaxFileBytes;
 };
