@@ -131,7 +131,7 @@ Result<bool> run_transfer(const CopyArguments& arguments, Context& context) {
   auto copier = connect();
   SEAMFS_RETURN_IF_ERROR(copier);
   const std::jthread output = start_progress_output(context.progress);
-  return copier->run_round();
+  return copier->run_to_completion();
 }
 
 void print_summary(const CopyArguments& arguments, const Progress& progress) {
@@ -202,6 +202,8 @@ void add_copy_command(CLI::App& app) {
           ->excludes(follow_flag);
   command.add_flag("--discard-replaced", options.discards_replaced_bytes,
                    "Do not keep the bytes that a truncate or an overwrite replaces");
+  command.add_flag("--allow-replacement", options.allows_replacement,
+                   "Let another file of the same name replace an unprotected, unsealed copy");
   command
       .add_flag("--repair", options.repairs_destination,
                 "Overwrite what differs in a copy that was damaged or changed")

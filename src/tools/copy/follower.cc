@@ -58,7 +58,8 @@ Result<bool> follow(const std::function<Result<TreeCopier>()>& connect,
         progress.report_failure("cannot connect", connected.error());
       }
     }
-    const bool has_succeeded = copier && copier->run_round();
+    const bool has_succeeded =
+        copier && (is_last_round ? copier->run_to_completion() : copier->run_round());
     if (has_succeeded) current_time = start_time;
     if (is_last_round) return has_succeeded;
     const TimePoint next_time =

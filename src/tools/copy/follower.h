@@ -7,8 +7,8 @@
 namespace seamfs::copy {
 
 // Runs rounds of the copier that `connect` returns, until SIGTERM or SIGINT, and retries whatever
-// fails. Serves metrics at `metrics_address` unless it is empty. After the signal it runs one more
-// round, and returns whether that succeeded.
+// fails. Serves metrics at `metrics_address` unless it is empty. After the signal it runs the
+// copier to completion, and returns whether that succeeded.
 Result<bool> follow(const std::function<Result<TreeCopier>()>& connect,
                     const std::string& metrics_address, Progress& progress);
 

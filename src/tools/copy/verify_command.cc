@@ -6,6 +6,7 @@
 #include "tools/command/json_output.h"
 #include "tools/command/survey_options.h"
 #include "tools/copy/commands.h"
+#include "tools/copy/format/attribute_values.h"
 #include "tools/copy/stores/location.h"
 #include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/hard_links.h"
@@ -32,25 +33,37 @@ Status make_missing_manifest_error() {
   return make_error(ENOENT, "it was not copied, or its manifest is missing");
 }
 
-// Checks the seal and the extended attributes. Outside a cluster they count only as the manifest
-// has them, so an attribute may be absent.
-Status verify_attributes(const Location& location, const Attributes& expected) {
+// `Document` is Manifest or DirectoryManifest. Outside a cluster the manifest is what counts, so a
+// copy that was moved to another file system may lack the attributes that it once had.
+template <typename Document>
+Status verify_attributes(const Location& location, const Document& manifest, bool is_complete) {
   if (!location.store->is_file_system()) return {};
   const bool is_cluster = location.store->is_cluster();
   const auto status = location.store->get_status(location.path);
   SEAMFS_RETURN_IF_ERROR(status);
-  const Attributes actual = *status ? (*status)->attributes : Attributes{};
-  if (is_cluster && expected.is_sealed && !actual.is_sealed) {
-    return make_error(EBADMSG, "it has lost its seal");
+  if (!*status) return make_error(ENOENT, "it is missing");
+  const Attributes& actual = (*status)->attributes;
+  AttributeNames names;
+  if (is_cluster || (*status)->identity == manifest.copy_identity) {
+    names = manifest.applied_attributes;
   }
-  for (const auto& [name, value] : expected.extended_attributes) {
-    const auto attribute = actual.extended_attributes.find(name);
-    const bool is_absent = attribute == actual.extended_attributes.end();
-    if (is_absent ? !is_cluster : attribute->second == value) continue;
-    return make_error(EBADMSG, "its extended attribute {} {}", quote_bytes(name),
-                      is_absent ? "is missing" : "differs from the manifest");
+  if (is_complete) names.merge(list_user_attributes(is_cluster ? manifest.attributes : actual));
+  if (is_complete && is_cluster) names.merge(list_protections(manifest.attributes));
+  return check_attributes(actual, manifest.attributes, names);
+}
+
+Status verify_directory_attributes(const Location& directory) {
+  const auto loaded = load_directory_manifest(directory);
+  SEAMFS_RETURN_IF_ERROR(loaded);
+  if (!*loaded) return {};
+  DirectoryManifest manifest = **loaded;
+  const bool is_cluster = directory.store->is_cluster();
+  if (!manifest.owns_directory) manifest.attributes.extended_attributes.clear();
+  if (manifest.is_unfinished && is_cluster) {
+    return make_error(EBUSY, "the copy of this directory is unfinished, so it may lack attributes");
   }
-  return {};
+  return manifest.is_unfinished ? Status{}
+                                : verify_attributes(directory, manifest, /*is_complete=*/true);
 }
 
 // What the manifests of the enclosing directories state about an entry.
@@ -105,7 +118,7 @@ class TreeVerifier {
       verify_entry(directory.get_child(name), attributes,
                    listing->recorded_names.contains(name) ? Membership::kRecorded : unrecorded);
     }
-    return listing->is_owned_by_copy ? verify_attributes(directory, listing->attributes) : Status{};
+    return listing->has_manifest ? verify_directory_attributes(directory) : Status{};
   }
 
   // Outside a cluster, a special file may exist only in the manifest.
@@ -142,8 +155,11 @@ class TreeVerifier {
     if ((*manifest)->is_salvaged && result->differences.empty()) {
       return make_error(ENODATA, "it matches its manifest, but was salvaged and may lack bytes");
     }
-    if (is_complete && result->differences.empty()) {
-      SEAMFS_RETURN_IF_ERROR(verify_attributes(file, attributes));
+    if (result->differences.empty()) {
+      if (!(*manifest)->is_finished()) {
+        return make_error(EBUSY, "it matches its manifest, but the copy is unfinished; repeat it");
+      }
+      SEAMFS_RETURN_IF_ERROR(verify_attributes(file, **manifest, is_complete));
     }
     const uint64_t hole_bytes = attributes.size - result->written_bytes;
     Json details = {{"size", attributes.size},

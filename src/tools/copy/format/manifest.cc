@@ -42,6 +42,7 @@ void visit_fields(SegmentRecord& value, auto visit) {
 
 void visit_fields(Manifest& value, auto visit) {
   visit("state", value.state);
+  visit("is_unfinished", value.is_unfinished);
   visit("attributes", value.attributes);
   visit("segment_digests", value.segment_digests);
   visit("is_salvaged", value.is_salvaged);
@@ -51,6 +52,7 @@ void visit_fields(Manifest& value, auto visit) {
   visit("token", value.token);
   visit("copy_identity", value.copy_identity);
   visit("copy_stamp", value.copy_stamp);
+  visit("applied_attributes", value.applied_attributes);
   visit("upload_id", value.upload_id);
   visit("assembly_count", value.assembly_count);
   visit("assembled_digest", value.assembled_digest);
@@ -60,6 +62,19 @@ void visit_fields(DirectoryManifest& value, auto visit) {
   visit("attributes", value.attributes);
   visit("owns_directory", value.owns_directory);
   visit("entries", value.entries);
+  visit("origin", value.origin);
+  visit("source_identity", value.source_identity);
+  visit("copy_identity", value.copy_identity);
+  visit("applied_attributes", value.applied_attributes);
+  visit("is_unfinished", value.is_unfinished);
+}
+
+void visit_fields(EarlierState& value, auto visit) {
+  visit("time_ns", value.time_ns);
+  visit("attributes", value.attributes);
+  visit("removed_offset", value.removed_offset);
+  visit("written", value.written);
+  visit("is_other_file", value.is_other_file);
 }
 
 template <typename T>
@@ -82,11 +97,14 @@ Json encode_value(T& value) {
     json = absl::CEscape(value);  // Strings are arbitrary bytes.
   } else if constexpr (std::same_as<T, State>) {
     json = kStateNames.at(std::to_underlying(value));
+  } else if constexpr (std::same_as<T, RangeSet>) {
+    json = Json::array();
+    for (const auto [begin, end] : value.list_ranges()) json.push_back({begin, end});
+  } else if constexpr (std::same_as<T, AttributeNames>) {
+    json = Json::array();
+    for (const std::string& name : value) json.push_back(absl::CEscape(name));
   } else if constexpr (std::same_as<T, Contents>) {
-    json = {{"written", Json::array()}, {"xxh3", Json::array()}};
-    for (const auto [begin, end] : value.written.list_ranges()) {
-      json["written"].push_back({begin, end});
-    }
+    json = {{"written", encode_value(value.written)}, {"xxh3", Json::array()}};
     for (const auto& entry : value.checksums) json["xxh3"].push_back(format_checksum(entry.second));
   } else if constexpr (NameMap<T>) {
     for (auto& [name, element] : value) json[absl::CEscape(name)] = encode_value(element);
@@ -98,9 +116,14 @@ Json encode_value(T& value) {
   return json;
 }
 
+RangeSet decode_ranges(const Json& json) {
+  RangeSet ranges;
+  for (const Json& range : json) ranges.insert({range.at(0), range.at(1)});
+  return ranges;
+}
+
 Contents decode_contents(const Json& json) {
-  Contents contents;
-  for (const Json& range : json.at("written")) contents.written.insert({range.at(0), range.at(1)});
+  Contents contents{.written = decode_ranges(json.at("written"))};
   if (contents.written.get_bounds().size() > kSegmentBytes) {
     throw std::invalid_argument("the written ranges exceed one segment");
   }
@@ -119,6 +142,10 @@ void decode_value(const Json& json, T& value) {
     const auto name = std::ranges::find(kStateNames, json.get<std::string>());
     if (name == kStateNames.end()) throw std::invalid_argument("unknown state");
     value = static_cast<State>(name - kStateNames.begin());
+  } else if constexpr (std::same_as<T, RangeSet>) {
+    value = decode_ranges(json);
+  } else if constexpr (std::same_as<T, AttributeNames>) {
+    for (const Json& name : json) value.insert(unescape_string(name));
   } else if constexpr (std::same_as<T, Contents>) {
     value = decode_contents(json);
   } else if constexpr (NameMap<T>) {
@@ -145,6 +172,11 @@ uint64_t Manifest::compute_digest() const {
   std::string text = std::to_string(attributes.size);
   for (const auto& [offset, digest] : segment_digests) text += format_checksum(digest);
   return compute_checksum(text);
+}
+
+bool Manifest::is_finished() const {
+  return state == State::kComplete ||
+         (state == State::kSaved && !is_unfinished && !attributes.is_sealed);
 }
 
 RangeSet Manifest::list_segments() const {
@@ -185,6 +217,8 @@ Result<Document> parse_document(std::string_view text) {
 template std::string serialize_document(const SegmentRecord&);
 template std::string serialize_document(const Manifest&);
 template std::string serialize_document(const DirectoryManifest&);
+template std::string serialize_document(const EarlierState&);
+template Result<EarlierState> parse_document(std::string_view);
 template Result<SegmentRecord> parse_document(std::string_view);
 template Result<Manifest> parse_document(std::string_view);
 template Result<DirectoryManifest> parse_document(std::string_view);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "shared/common/result.h"
@@ -30,6 +31,9 @@ struct Attributes {
   bool operator==(const Attributes&) const = default;
 };
 
+// See attribute_values.h.
+using AttributeNames = std::set<std::string>;
+
 struct SegmentRecord {
   Contents contents;
   uint64_t end = 0;  // The file's size, cropped to the segment. 0: nothing was copied.
@@ -53,8 +57,12 @@ struct Manifest {
   // Covers the size, the holes and the checksums.
   [[nodiscard]] uint64_t compute_digest() const;
   [[nodiscard]] RangeSet list_segments() const;
+  // True if the copy is complete, or as complete as a follower's copy of a growing file can be.
+  [[nodiscard]] bool is_finished() const;
 
   State state = State::kUpdating;
+  // The run that saved it had more to do: to complete it, or to confirm that it is no mixture.
+  bool is_unfinished = false;
   Attributes attributes;
   // By the offset of each segment with written bytes: Contents::compute_digest().
   std::map<uint64_t, uint64_t> segment_digests;
@@ -65,8 +73,9 @@ struct Manifest {
   uint64_t epoch = 0;  // Raising it invalidates the tokens of all segments.
   std::string token;   // The copy has all changes up to this ChangeList::token.
 
-  std::string copy_identity;  // Empty until the file or object exists.
-  std::string copy_stamp;     // Of a state of the copy that no other program had changed.
+  std::string copy_identity;          // Empty until the file or object exists.
+  std::string copy_stamp;             // Of a state of the copy that no other program had changed.
+  AttributeNames applied_attributes;  // Those that the copy itself was found to have.
 
   std::string upload_id;  // Of the S3 multipart upload that receives the pieces directly.
   uint64_t assembly_count = 0;
@@ -80,10 +89,28 @@ struct DirectoryManifest {
   // set.
   std::map<std::string, Attributes> entries;
 
+  // As those of a Manifest. Each is empty if it is unknown.
+  std::string origin;
+  std::string source_identity;
+  std::string copy_identity;
+  AttributeNames applied_attributes;
+  bool is_unfinished = false;  // The directory is to get `attributes`, and may lack them.
+
   bool operator==(const DirectoryManifest&) const = default;
 };
 
-// `Document` is SegmentRecord, Manifest or DirectoryManifest.
+// What a copy had before a change, besides the bytes that were kept.
+struct EarlierState {
+  int64_t time_ns = 0;  // Of the change.
+  Attributes attributes;
+  // The file was truncated here, or at 0 lost its seal or its name. What it has had from this
+  // offset on since then does not continue this state.
+  uint64_t removed_offset = kMaxFileBytes;
+  RangeSet written;            // From `removed_offset` on.
+  bool is_other_file = false;  // All that was kept until then belongs to another file.
+};
+
+// `Document` is SegmentRecord, Manifest, DirectoryManifest or EarlierState.
 template <typename Document>
 std::string serialize_document(const Document& document);
 // Fails with EBADMSG if `text` is damaged.

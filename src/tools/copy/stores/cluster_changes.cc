@@ -102,6 +102,7 @@ Result<ChangeList> list_cluster_changes(BlockingClient& client, HandleId handle,
         changes.ranges.insert(align_range(range, unit));
       }
       changes.removed_offset = std::min(changes.removed_offset, page.truncated_offset());
+      if (!token.empty()) changes.truncated_offset = changes.removed_offset;
       const Version version = decode_version(page.watermark());
       if (!scan.next)
         scan.next = {version, std::min(version, decode_version(page.write_version()))};

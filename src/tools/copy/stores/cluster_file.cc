@@ -52,7 +52,7 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
     status.attributes.link_group = status.identity;
   }
   for (const wire::ExtendedAttribute& attribute : inode.extended_attributes()) {
-    if (!is_copied_attribute(attribute.name())) continue;
+    if (attribute.name().starts_with("trusted.") && !is_root_user()) continue;
     status.attributes.extended_attributes[attribute.name()] = attribute.value();
   }
   status.stamp =

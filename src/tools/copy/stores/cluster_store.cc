@@ -12,7 +12,6 @@
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
 #include "shared/common/escape.h"
-#include "shared/common/survey_layout.h"
 #include "shared/protocol/extended_attributes.h"
 #include "tools/copy/stores/cluster_file.h"
 
@@ -38,13 +37,20 @@ bool is_missing(const Result<T>& result) {
   return !result && result.error().code == ENOENT;
 }
 
+bool is_settable_attribute(std::string_view name) {
+  return is_copied_attribute(name) || is_root_user();
+}
+
 class ClusterStore : public Store {
  public:
   ClusterStore(std::string cluster_file, std::unique_ptr<BlockingClient> client,
                int max_symlink_count)
       : cluster_file_(std::move(cluster_file)),
         client_(std::move(client)),
-        max_symlink_count_(max_symlink_count) {}
+        max_symlink_count_(max_symlink_count) {
+    client_->run_exclusive(
+        [&](Client& locked) { installation_id_ = locked.get_installation_id(); });
+  }
 
   [[nodiscard]] std::string get_location(const Path& path) const override {
     return cluster_file_ + ":" + path.native();
@@ -61,7 +67,12 @@ class ClusterStore : public Store {
     const auto attributes = client_->call(&Client::get_attributes, inode->id());
     if (is_missing(attributes)) return std::nullopt;
     SEAMFS_RETURN_IF_ERROR(attributes);
-    return make_entry_status(*attributes);
+    auto status = make_entry_status(*attributes);
+    // A directory has no layout, whose signature would tell the installation.
+    if (status && S_ISDIR(inode->mode())) {
+      status->identity = fmt::format("{}-{:016x}", inode->id(), installation_id_);
+    }
+    return status;
   }
 
   Result<std::vector<std::string>> list_directory(const Path& path) override {
@@ -156,30 +167,31 @@ class ClusterStore : public Store {
     const auto inode = find_inode(path);
     SEAMFS_RETURN_IF_ERROR(inode);
     SEAMFS_RETURN_IF_ERROR(check_file_type(path, inode->mode(), attributes.mode));
-    // Only an admin could undo the seal.
-    if (inode->is_sealed()) return {};
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
-    SEAMFS_RETURN_IF_ERROR(write_user_attributes(*inode, attributes));
-    wire::NamespaceRequest::SetAttributes changes;
-    if (is_root_user()) changes.set_uid(attributes.uid);
-    if (is_root_user() || is_group_member(attributes.gid)) changes.set_gid(attributes.gid);
-    if (!S_ISLNK(attributes.mode)) changes.set_mode(get_permissions(attributes));
-    changes.set_modification_time_ns(attributes.modification_time_ns);
-    SEAMFS_RETURN_IF_ERROR(
-        client_->call_for(get_own_process(), &Client::set_attributes, inode->id(), changes));
+    // A sealed file can only gain protections.
+    if (!inode->is_sealed()) {
+      SEAMFS_RETURN_IF_ERROR(write_extended_attributes(*inode, attributes));
+      wire::NamespaceRequest::SetAttributes changes;
+      if (is_root_user()) changes.set_uid(attributes.uid);
+      if (is_root_user() || is_group_member(attributes.gid)) changes.set_gid(attributes.gid);
+      if (!S_ISLNK(attributes.mode)) changes.set_mode(get_permissions(attributes));
+      changes.set_modification_time_ns(attributes.modification_time_ns);
+      SEAMFS_RETURN_IF_ERROR(
+          client_->call_for(get_own_process(), &Client::set_attributes, inode->id(), changes));
+    }
     if (attributes.is_write_once && !inode->is_write_once()) {
       SEAMFS_RETURN_IF_ERROR(protect_inode(inode->id(), /*is_write_once=*/true));
     } else if (attributes.is_protected && !inode->is_protected()) {
       SEAMFS_RETURN_IF_ERROR(protect_inode(inode->id(), /*is_write_once=*/false));
     }
-    return attributes.is_sealed ? seal_inode(inode->id()) : Status{};
+    return attributes.is_sealed && !inode->is_sealed() ? seal_inode(inode->id()) : Status{};
   }
 
   Status set_extended_attributes(const Path& path, const Attributes& attributes) override {
     const auto inode = find_inode(path);
     SEAMFS_RETURN_IF_ERROR(inode);
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
-    return write_user_attributes(*inode, attributes);
+    return write_extended_attributes(*inode, attributes);
   }
 
   Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {
@@ -275,7 +287,7 @@ class ClusterStore : public Store {
   }
 
   // The caller owns `inode`, and so could make it writable. Removals come first, to make room.
-  Status write_user_attributes(const wire::Inode& inode, const Attributes& attributes) {
+  Status write_extended_attributes(const wire::Inode& inode, const Attributes& attributes) {
     const auto send_change = [&](const std::string& name, const std::string* value) {
       ExtendedAttributeChange change;
       change.set_name(name);
@@ -285,14 +297,14 @@ class ClusterStore : public Store {
     };
     for (const wire::ExtendedAttribute& attribute : inode.extended_attributes()) {
       const std::string& name = attribute.name();
-      if (!is_copied_attribute(name) || attributes.extended_attributes.contains(name)) continue;
+      if (!is_settable_attribute(name) || attributes.extended_attributes.contains(name)) continue;
       // A protected copy keeps its "user.seamfs." attributes.
       const Status status = send_change(name, nullptr);
       if (!status && status.error().code != EPERM) return status;
     }
     for (const auto& [name, value] : attributes.extended_attributes) {
       const std::string* old_value = find_extended_attribute(inode, name);
-      if (!is_copied_attribute(name) || (old_value != nullptr && *old_value == value)) continue;
+      if (!is_settable_attribute(name) || (old_value != nullptr && *old_value == value)) continue;
       SEAMFS_RETURN_IF_ERROR(send_change(name, &value));
     }
     return {};
@@ -366,23 +378,13 @@ class ClusterStore : public Store {
       SEAMFS_RETURN_IF_ERROR(created);
       SEAMFS_RETURN_IF_ERROR(set_access(*created, access));
     }
-    if (!inode) SEAMFS_RETURN_IF_ERROR(declare_survey_header((*file)->get_inode(), attributes));
     return file;
-  }
-
-  // A new file that inherits write-once gets a writable header only before its first saved byte.
-  Status declare_survey_header(InodeId id, const Attributes& attributes) {
-    const auto survey = attributes.extended_attributes.find(std::string(kSurveyAttributeName));
-    if (survey == attributes.extended_attributes.end()) return {};
-    const auto inode = client_->call(&Client::get_inode, id);
-    SEAMFS_RETURN_IF_ERROR(inode);
-    if (!inode->is_write_once()) return {};
-    return write_user_attributes(*inode, {.extended_attributes = {*survey}});
   }
 
   std::string cluster_file_;
   std::unique_ptr<BlockingClient> client_;
   int max_symlink_count_;
+  uint64_t installation_id_ = 0;
   std::mutex mutex_;
   std::list<OpenDocument> open_documents_;  // The least recently written is first.
 };

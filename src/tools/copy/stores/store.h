@@ -38,8 +38,9 @@ struct DirectoryNames {
 
 struct ChangeList {
   RangeSet ranges;  // Aligned to the requested unit. They include all bytes that were written.
-  uint64_t removed_offset = kMaxFileBytes;  // From here on, bytes may have become holes.
-  std::string token;                        // Identifies a state that later reads include.
+  uint64_t removed_offset = kMaxFileBytes;    // From here on, bytes may have become holes.
+  std::string token;                          // Identifies a state that later reads include.
+  uint64_t truncated_offset = kMaxFileBytes;  // Of a truncate since the token, if the store knows.
 };
 
 class SourceFile {
@@ -200,6 +201,7 @@ std::unexpected<Error> make_foreign_file_error(const Location& file);
 Status check_file_type(const Path& path, uint32_t mode, uint32_t expected_mode);
 
 // False for the extended attributes that belong to one machine, such as ACLs and security labels.
+// Those of a cluster belong to none, and root copies them all.
 inline bool is_copied_attribute(std::string_view name) { return name.starts_with("user."); }
 // True if two symbolic links or special files have the same type, target and device number.
 bool is_same_node(const Attributes& first, const Attributes& second);

@@ -17,6 +17,7 @@ struct CopyOptions {
   uint64_t shard_count = 0;  // 0: the work is not divided.
   bool is_following = false;
   bool discards_replaced_bytes = false;
+  bool allows_replacement = false;
   bool repairs_destination = false;
   bool salvages_source = false;
   std::optional<absl::Time> undo_time;  // The source is a copy, as it was before this time.

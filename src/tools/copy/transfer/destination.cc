@@ -7,7 +7,10 @@
 #include <ranges>
 
 #include "shared/common/escape.h"
+#include "shared/common/survey_layout.h"
+#include "tools/copy/format/attribute_values.h"
 #include "tools/copy/transfer/hard_links.h"
+#include "tools/copy/transfer/identity.h"
 #include "tools/copy/transfer/parallel.h"
 #include "tools/copy/transfer/verifier.h"
 
@@ -30,11 +33,13 @@ std::unexpected<Error> make_changed_copy_error(const Location& file) {
                     file.quote());
 }
 
-Result<std::unique_ptr<Destination>> Destination::open(const Location& file,
+Result<std::unique_ptr<Destination>> Destination::open(const Location& file, SourceFile& source,
                                                        const std::string& origin,
-                                                       const std::string& source_identity,
-                                                       const Attributes& attributes,
-                                                       Context& context) {
+                                                       Replacement replacement, Context& context) {
+  const auto source_status = source.get_status();
+  SEAMFS_RETURN_IF_ERROR(source_status);
+  const Attributes& attributes = source_status->attributes;
+  const std::string source_identity = source.get_identity();
   auto destination = std::make_unique<Destination>(file, context);
   SEAMFS_RETURN_IF_ERROR(destination->check_size_limit(attributes.size));
   if (context.options.repairs_destination) {
@@ -42,7 +47,8 @@ Result<std::unique_ptr<Destination>> Destination::open(const Location& file,
   }
   SEAMFS_RETURN_IF_ERROR(destination->take_lock());
   SEAMFS_RETURN_IF_ERROR(destination->set_manifest_lock(F_WRLCK));
-  SEAMFS_RETURN_IF_ERROR(destination->check_ownership(origin, source_identity, attributes));
+  const auto is_other_file = destination->check_ownership(source, origin, replacement, attributes);
+  SEAMFS_RETURN_IF_ERROR(is_other_file);
   Status status = destination->open_data(attributes.size);
   if (!status && status.error().code == ESTALE && destination->manifest_.copy_identity.empty()) {
     SEAMFS_RETURN_IF_ERROR(destination->reset(attributes));
@@ -50,6 +56,8 @@ Result<std::unique_ptr<Destination>> Destination::open(const Location& file,
   }
   SEAMFS_RETURN_IF_ERROR(status);
   SEAMFS_RETURN_IF_ERROR(destination->set_manifest_lock(F_UNLCK));
+  if (*is_other_file)
+    SEAMFS_RETURN_IF_ERROR(destination->replace_file(source_identity, attributes));
   return destination;
 }
 
@@ -77,8 +85,8 @@ Status Destination::set_manifest_lock(int type) {
   return lock_->set_lock(kManifestLockSlot, type, /*is_blocking=*/true);
 }
 
-Status Destination::check_ownership(const std::string& origin, const std::string& source_identity,
-                                    const Attributes& attributes) {
+Result<bool> Destination::check_ownership(SourceFile& source, const std::string& origin,
+                                          Replacement replacement, const Attributes& attributes) {
   const auto status = file_.store->get_status(file_.path);
   SEAMFS_RETURN_IF_ERROR(status);
   auto manifest = directory_.load_manifest();
@@ -86,20 +94,29 @@ Status Destination::check_ownership(const std::string& origin, const std::string
   if (*status && !*manifest) return make_foreign_file_error(file_);
   const bool is_new = !*manifest || (!*status && !(*manifest)->copy_identity.empty());
   if (*manifest) manifest_ = std::move(**manifest);
-  if (!is_new && manifest_.origin != origin && manifest_.source_identity != source_identity) {
-    return make_error(EEXIST, "refusing to overwrite {}, which is a copy of {}", file_.quote(),
-                      quote_bytes(manifest_.origin));
-  }
-  manifest_.origin = origin;
   if (is_new) {
-    manifest_.source_identity = source_identity;
-    return reset(attributes);
+    if (get_file_identity(manifest_.source_identity) != get_file_identity(source.get_identity())) {
+      SEAMFS_RETURN_IF_ERROR(disown_replaced_bytes(file_));
+    }
+    manifest_.origin = origin;
+    manifest_.source_identity = source.get_identity();
+    SEAMFS_RETURN_IF_ERROR(reset(attributes));
+    return false;
   }
-  is_uncertain_ = manifest_.state == State::kUpdating;
   if (*status) stored_attributes_ = (*status)->attributes;
-  if (!context_.options.repairs_destination) return *status ? check_unchanged(**status) : Status{};
+  auto is_other_file = check_identity(source, origin, replacement);
+  SEAMFS_RETURN_IF_ERROR(is_other_file);
+  manifest_.origin = origin;
+  is_uncertain_ = manifest_.state == State::kUpdating;
+  if (!context_.options.repairs_destination) {
+    if (*status) SEAMFS_RETURN_IF_ERROR(check_unchanged(**status, source));
+    return is_other_file;
+  }
   if (!file_.store->is_file_system()) {
-    if (!manifest_.upload_id.empty()) return reset(attributes);  // Its parts cannot be read.
+    if (!manifest_.upload_id.empty()) {  // Its parts cannot be read.
+      SEAMFS_RETURN_IF_ERROR(reset(attributes));
+      return is_other_file;
+    }
     manifest_.copy_identity = *status ? (*status)->identity : "";
     manifest_.copy_stamp = *status ? (*status)->stamp : "";
     manifest_.assembled_digest = 0;
@@ -107,15 +124,69 @@ Status Destination::check_ownership(const std::string& origin, const std::string
   is_uncertain_ = true;
   manifest_.token.clear();
   ++manifest_.epoch;
-  return {};
+  return is_other_file;
 }
 
-Status Destination::check_unchanged(const EntryStatus& status) {
+Result<bool> Destination::check_identity(SourceFile& source, const std::string& origin,
+                                         Replacement replacement) {
+  const std::string identity = source.get_identity();
+  if (identity == manifest_.source_identity) return false;
+  if (origin != manifest_.origin) {
+    return make_error(EEXIST, "refusing to overwrite {}, which is a copy of {}", file_.quote(),
+                      quote_bytes(manifest_.origin));
+  }
+  if (get_file_identity(identity) == get_file_identity(manifest_.source_identity)) return false;
+  const auto is_continued = is_continuation(source, directory_, manifest_, context_);
+  SEAMFS_RETURN_IF_ERROR(is_continued);
+  // The other names of a hard link must not get this source's bytes.
+  const bool has_links = file_.store->is_cluster() && !stored_attributes_.link_group.empty();
+  const Attributes& old = manifest_.attributes;
+  if (*is_continued && (!has_links || stored_attributes_.is_sealed)) return false;
+  const bool is_sealed = old.is_sealed || stored_attributes_.is_sealed;
+  const bool is_protected = is_sealed || old.is_protected || stored_attributes_.is_protected;
+  if (!has_links && context_.options.shard_count == 0 &&
+      (replacement == Replacement::kUnsealed
+           ? !is_sealed
+           : replacement == Replacement::kUnprotected && !is_protected)) {
+    return true;
+  }
+  return make_error(kOtherFileError,
+                    "refusing to overwrite {}, which is the copy of another file of that name. To "
+                    "keep both, rename the source or choose another destination. To drop the old "
+                    "copy, delete it together with {}{}",
+                    file_.quote(), directory_.get_location().quote(),
+                    is_protected ? "" : ". --allow-replacement keeps it for --undo-since");
+}
+
+// The identity changes only once the old file's bytes are kept and removed.
+Status Destination::replace_file(const std::string& source_identity, const Attributes& attributes) {
+  SEAMFS_RETURN_IF_ERROR(rewind(0));
+  if (context_.options.discards_replaced_bytes)
+    SEAMFS_RETURN_IF_ERROR(disown_replaced_bytes(file_));
+  // Those who could read the old file may have no access to the new one.
+  SEAMFS_RETURN_IF_ERROR(
+      file_.store->set_attributes(file_.path, {S_IFREG | S_IRUSR | S_IWUSR, geteuid(), getegid()}));
+  set_source_identity(source_identity);
+  manifest_.attributes = attributes;
+  manifest_.attributes.size = 0;
+  manifest_.segment_digests.clear();
+  needs_verification_ = false;
+  return save_manifest(State::kUpdating);
+}
+
+Status Destination::check_unchanged(const EntryStatus& status, SourceFile& source) {
   bool is_unchanged = status.stamp == manifest_.copy_stamp;
   if (manifest_.state == State::kUpdating) {
     is_unchanged = manifest_.copy_identity.empty()
                        ? status.attributes.size == 0 && file_.store->is_file_system()
                        : status.identity == manifest_.copy_identity;
+    // exFAT renumbers its inodes at each mount, and the copy may have been moved to another disk.
+    if (!is_unchanged && !manifest_.copy_identity.empty() && file_.store->is_file_system() &&
+        !file_.store->is_cluster()) {
+      const auto is_same_copy = is_partial_copy(source, file_, manifest_, context_);
+      SEAMFS_RETURN_IF_ERROR(is_same_copy);
+      is_unchanged = *is_same_copy;
+    }
     if (is_unchanged && file_.store->is_file_system()) {
       // A cluster's modification time can lag, and its tokens make the verification cheap.
       needs_verification_ = file_.store->is_cluster() || status.stamp != manifest_.copy_stamp;
@@ -182,10 +253,10 @@ Status Destination::open_data(uint64_t expected_size) {
   data_ = std::move(*data);
   if (is_new) return save_manifest(manifest_.state);
   // Opening has changed the mode, which complete() restores.
-  const bool was_read_only = file_.store->is_file_system() && geteuid() != 0 &&
-                             (stored_attributes_.mode & S_IWUSR) == 0 &&
+  const bool has_lost_mode = file_.store->is_file_system() && geteuid() != 0 &&
+                             (stored_attributes_.mode & (S_IWUSR | S_ISUID | S_ISGID)) != S_IWUSR &&
                              access != CopyAccess::kRead;
-  return was_read_only && manifest_.state != State::kUpdating ? save_manifest(State::kSaved)
+  return has_lost_mode && manifest_.state != State::kUpdating ? save_manifest(State::kSaved)
                                                               : Status{};
 }
 
@@ -199,18 +270,25 @@ Status Destination::check_stamp() const {
 
 Status Destination::save_manifest(State state) {
   // An object changes only in complete(). Another one at its key must not be adopted.
-  if (file_.store->is_file_system() || !data_ || state == State::kComplete) {
-    const auto status = file_.store->get_status(file_.path);
-    SEAMFS_RETURN_IF_ERROR(status);
-    const std::string identity = *status ? (*status)->identity : "";
-    if (data_ && data_->get_traits().is_in_place && identity != data_->get_identity()) {
-      return make_error(ESTALE, "{} was deleted or replaced during the copy", file_.quote());
-    }
-    manifest_.copy_identity = identity;
-    manifest_.copy_stamp = *status && !needs_verification_ ? (*status)->stamp : "";
-    stored_attributes_ = *status ? (*status)->attributes : Attributes{};
-  }
+  if (file_.store->is_file_system() || !data_) SEAMFS_RETURN_IF_ERROR(refresh_status());
   return save_state(state);
+}
+
+Status Destination::refresh_status() {
+  const auto status = file_.store->get_status(file_.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  const std::string identity = *status ? (*status)->identity : "";
+  if (data_ && data_->get_traits().is_in_place && identity != data_->get_identity()) {
+    return make_error(ESTALE, "{} was deleted or replaced during the copy", file_.quote());
+  }
+  manifest_.copy_identity = identity;
+  manifest_.copy_stamp = *status && !needs_verification_ ? (*status)->stamp : "";
+  stored_attributes_ = *status ? (*status)->attributes : Attributes{};
+  if (file_.store->is_file_system()) {
+    manifest_.applied_attributes =
+        list_matching_attributes(stored_attributes_, manifest_.attributes);
+  }
+  return {};
 }
 
 Status Destination::save_state(State state) {
@@ -280,11 +358,59 @@ Status Destination::begin_update() {
 }
 
 Status Destination::keep_bytes(const Piece& piece, const RangeSet& ranges) {
-  if (ranges.empty() || context_.options.discards_replaced_bytes) return {};
+  if (ranges.empty()) return {};
   SEAMFS_RETURN_IF_ERROR(begin_update());
+  if (const std::lock_guard lock(mutex_); !has_replaced_bytes_) {
+    SEAMFS_RETURN_IF_ERROR(keep_state(kMaxFileBytes));
+    has_replaced_bytes_ = true;
+  }
+  if (context_.options.discards_replaced_bytes) return {};
   const auto byte_count = replaced_bytes_->save_ranges(piece, ranges);
   SEAMFS_RETURN_IF_ERROR(byte_count);
   context_.progress.replaced_bytes += *byte_count;
+  return {};
+}
+
+Status Destination::keep_state(uint64_t removed_offset) {
+  const CopyOptions& options = context_.options;
+  if (options.discards_replaced_bytes || !data_->get_traits().is_readable) return {};
+  EarlierState state{.attributes = manifest_.attributes, .removed_offset = removed_offset};
+  if (removed_offset < kMaxFileBytes) {
+    const auto segments =
+        manifest_.state == State::kUpdating ? directory_.list_records() : manifest_.list_segments();
+    SEAMFS_RETURN_IF_ERROR(segments);
+    for (const ByteRange part :
+         list_units(*segments, kSegmentBytes, {removed_offset, kMaxFileBytes})) {
+      const auto record = directory_.load_checked_record(part.begin, manifest_);
+      // The holes are unknown then.
+      if (!record && options.repairs_destination && is_unusable_document(record.error())) return {};
+      SEAMFS_RETURN_IF_ERROR(record);
+      for (const ByteRange range : record->contents.written.list_ranges(part)) {
+        state.written.insert(range);
+      }
+      state.attributes.size = std::max(state.attributes.size, record->end);
+    }
+    if (removed_offset > 0 && removed_offset >= state.attributes.size) return {};
+  }
+  // A retry of the same change has the same key.
+  const uint64_t key = compute_checksum(fmt::format("{} {} {} {} {}", manifest_.get_source_key(),
+                                                    manifest_.token, manifest_.compute_digest(),
+                                                    removed_offset, options.shard_index));
+  return save_earlier_state(file_, key, std::move(state));
+}
+
+// A file that inherits write-once gets a writable header only before its first saved byte.
+Status Destination::declare_survey_header(const Attributes& attributes) {
+  const auto survey = attributes.extended_attributes.find(std::string(kSurveyAttributeName));
+  if (survey == attributes.extended_attributes.end() || !stored_attributes_.is_write_once ||
+      stored_attributes_.extended_attributes.contains(survey->first)) {
+    return {};
+  }
+  SEAMFS_RETURN_IF_ERROR(begin_update());
+  Attributes declared = stored_attributes_;
+  declared.extended_attributes.insert(*survey);
+  SEAMFS_RETURN_IF_ERROR(file_.store->set_extended_attributes(file_.path, declared));
+  stored_attributes_ = std::move(declared);
   return {};
 }
 
@@ -296,12 +422,11 @@ Status Destination::rewind(uint64_t offset) {
     return make_error(EPERM, "{} is protected, and its source has shrunk; see `seamfs unprotect`",
                       file_.quote());
   }
+  SEAMFS_RETURN_IF_ERROR(keep_state(offset));
   offset =
       get_unit_range(offset, data_->get_traits().is_in_place ? kBlockBytes : kPieceBytes).begin;
   SEAMFS_RETURN_IF_ERROR(begin_update());
-  if (!context_.options.discards_replaced_bytes) {
-    SEAMFS_RETURN_IF_ERROR(replaced_bytes_->save_size());
-  }
+  has_replaced_bytes_ = true;
   // The segments above `offset` have to be visited again, also after an interruption.
   manifest_.token.clear();
   SEAMFS_RETURN_IF_ERROR(save_manifest(State::kUpdating));
@@ -344,6 +469,7 @@ Status Destination::commit(Manifest manifest) {
                           manifest.compute_digest() != manifest_.compute_digest();
   if (manifest.attributes.size != manifest_.attributes.size) SEAMFS_RETURN_IF_ERROR(begin_update());
   if (!is_uncertain_) SEAMFS_RETURN_IF_ERROR(check_stamp());
+  SEAMFS_RETURN_IF_ERROR(check_sealed_attributes(manifest.attributes));
   if (is_changed || is_uncertain_) SEAMFS_RETURN_IF_ERROR(data_->resize(manifest.attributes.size));
   const bool stays_complete = manifest_.state == State::kComplete && !is_changed &&
                               !is_uncertain_ && manifest.attributes == manifest_.attributes;
@@ -353,7 +479,79 @@ Status Destination::commit(Manifest manifest) {
   manifest_.is_salvaged = manifest.is_salvaged;
   is_uncertain_ = needs_verification_ = false;
   replaced_bytes_.reset();
-  return stays_complete ? directory_.save_manifest(manifest_) : save_manifest(State::kSaved);
+  const bool has_replaced_bytes = std::exchange(has_replaced_bytes_, false);
+  if (stays_complete) return directory_.save_manifest(manifest_);
+  manifest_.is_unfinished =
+      !context_.options.is_following || has_replaced_bytes || manifest_.attributes.is_sealed;
+  const Status applied = apply_interim_attributes();
+  SEAMFS_RETURN_IF_ERROR(save_manifest(State::kSaved));
+  return applied;
+}
+
+Status Destination::check_sealed_attributes(const Attributes& attributes) const {
+  if (!stored_attributes_.is_sealed) return {};
+  Attributes expected = attributes;
+  expected.is_protected = expected.is_write_once = false;  // A sealed file can get these.
+  Status status =
+      check_attributes(stored_attributes_, expected, list_settable_attributes(expected));
+  for (const std::string& name : list_user_attributes(manifest_.attributes)) {
+    if (attributes.extended_attributes.contains(name)) continue;
+    status = make_error(EBADMSG, "its source has no extended attribute {}", quote_bytes(name));
+  }
+  if (attributes.modification_time_ns != manifest_.attributes.modification_time_ns) {
+    status = make_error(EBADMSG, "its source has another modification time");
+  }
+  if (status) return {};
+  return make_error(EPERM, "{} is sealed, and {}; see `seamfs unseal`", file_.quote(),
+                    status.error().message);
+}
+
+// A file of a cluster is copied on as it is, so it has them whenever its manifest says "saved".
+Status Destination::apply_interim_attributes() {
+  const Store& store = *file_.store;
+  if (!store.is_cluster() && !(store.is_file_system() && context_.options.is_following)) return {};
+  Attributes attributes = manifest_.attributes;
+  attributes.is_sealed = false;
+  attributes.mode &= ~(S_ISUID | S_ISGID);
+  attributes.size = interim_attributes_.size = 0;
+  interim_attributes_.modification_time_ns = attributes.modification_time_ns;
+  if (attributes == interim_attributes_) return {};
+  const AttributeNames names = list_settable_attributes(attributes);
+  if (!check_attributes(stored_attributes_, attributes, names) ||
+      list_user_attributes(stored_attributes_) != list_user_attributes(attributes)) {
+    SEAMFS_RETURN_IF_ERROR(file_.store->set_attributes(file_.path, attributes));
+  }
+  interim_attributes_ = std::move(attributes);
+  return {};
+}
+
+Status Destination::check_stored_attributes() const {
+  if (!file_.store->is_cluster()) return {};
+  const Status status = check_attributes(stored_attributes_, manifest_.attributes,
+                                         list_settable_attributes(manifest_.attributes));
+  if (status) return {};
+  return make_error(EPERM, "cannot give {} its attributes: {}{}", file_.quote(),
+                    status.error().message,
+                    stored_attributes_.is_sealed ? "; see `seamfs unseal`" : "");
+}
+
+Status Destination::check_records() {
+  const std::vector<ByteRange> segments = list_units(manifest_.list_segments(), kSegmentBytes);
+  return run_in_parallel(segments.size(), context_.options.job_count, [&](size_t index) -> Status {
+    if (const std::lock_guard lock(record_mutex_); saved_records_.contains(segments[index].begin)) {
+      return {};
+    }
+    const auto record = directory_.load_checked_record(segments[index].begin, manifest_);
+    if (record) return {};
+    if (!is_unusable_document(record.error())) return std::unexpected(record.error());
+    return make_error(EBADMSG, "{}; pass --repair", record.error().message);
+  });
+}
+
+Status Destination::confirm() {
+  if (manifest_.state != State::kSaved || !manifest_.is_unfinished) return {};
+  manifest_.is_unfinished = false;
+  return directory_.save_manifest(manifest_);
 }
 
 Status Destination::record_interruption() {
@@ -365,22 +563,11 @@ Status Destination::record_interruption() {
   return save_manifest(State::kUpdating);
 }
 
-Status Destination::copy_extended_attributes() {
-  const auto& expected = manifest_.attributes.extended_attributes;
-  if (manifest_.state != State::kSaved || !file_.store->is_file_system() ||
-      stored_attributes_.is_sealed || expected == stored_attributes_.extended_attributes ||
-      (!expected.empty() && expected == copied_extended_attributes_)) {
-    return {};
-  }
-  SEAMFS_RETURN_IF_ERROR(check_stamp());
-  SEAMFS_RETURN_IF_ERROR(file_.store->set_extended_attributes(file_.path, manifest_.attributes));
-  copied_extended_attributes_ = expected;
-  return save_manifest(State::kSaved);
-}
-
 Result<std::vector<Location>> Destination::complete(const std::vector<Location>& new_links) {
   std::vector<Location> refused_links;
-  if (manifest_.state == State::kComplete && new_links.empty()) return refused_links;
+  if (manifest_.state == State::kComplete && new_links.empty() && check_stored_attributes()) {
+    return refused_links;
+  }
   SEAMFS_CHECK(manifest_.state != State::kUpdating);
   if (manifest_.attributes.is_sealed && file_.store->is_cluster() &&
       !stored_attributes_.is_sealed) {
@@ -404,7 +591,11 @@ Result<std::vector<Location>> Destination::complete(const std::vector<Location>&
     }
   }
   SEAMFS_RETURN_IF_ERROR(file_.store->set_attributes(file_.path, manifest_.attributes));
-  SEAMFS_RETURN_IF_ERROR(save_manifest(State::kComplete));
+  SEAMFS_RETURN_IF_ERROR(refresh_status());
+  const Status has_attributes = check_stored_attributes();
+  manifest_.is_unfinished = !has_attributes;
+  SEAMFS_RETURN_IF_ERROR(save_state(has_attributes ? State::kComplete : State::kSaved));
+  SEAMFS_RETURN_IF_ERROR(has_attributes);
   SEAMFS_RETURN_IF_ERROR(data_->delete_staged_data());
   return refused_links;
 }

@@ -9,14 +9,20 @@ namespace seamfs::copy {
 // `file` differs from its manifest.
 std::unexpected<Error> make_changed_copy_error(const Location& file);
 
+// Which copies of another file a source may replace. Their bytes are kept as after a truncate.
+enum class Replacement { kNone, kUnprotected, kUnsealed };
+
+// The error code for a name that holds the copy of another file.
+inline constexpr int kOtherFileError = ENOTUNIQ;
+
 // One copy that this process may change: its ownership, its lock and the states of its manifest.
 class Destination {
  public:
-  // Waits for other processes that write to `file`. Fails with EEXIST unless `file` is absent or an
-  // unchanged copy of the source that has this `origin` or `source_identity`.
-  static Result<std::unique_ptr<Destination>> open(const Location& file, const std::string& origin,
-                                                   const std::string& source_identity,
-                                                   const Attributes& attributes, Context& context);
+  // Waits for other processes that write to `file`. Fails with EEXIST or kOtherFileError unless
+  // `file` is absent, an unchanged copy of `source`, or one that `source` continues or may replace.
+  static Result<std::unique_ptr<Destination>> open(const Location& file, SourceFile& source,
+                                                   const std::string& origin,
+                                                   Replacement replacement, Context& context);
   Destination(const Location& file, Context& context)
       : file_(file), directory_(file), context_(context) {}
 
@@ -44,14 +50,20 @@ class Destination {
   // Keeps `ranges` of `piece`, which was read from the copy, before they are replaced.
   Status keep_bytes(const Piece& piece, const RangeSet& ranges);
 
+  // Keeps the size, the attributes, and the holes from `removed_offset` on, before they change.
+  Status keep_state(uint64_t removed_offset);
+  // Gives a write-once copy the layout in `attributes`, so that its header stays writable.
+  Status declare_survey_header(const Attributes& attributes);
   // Removes the bytes from about `offset` on, and keeps them.
   Status rewind(uint64_t offset);
   // Makes `manifest` the stored one, once all its segments are saved.
   Status commit(Manifest manifest);
   // Records the stamp of the data after a failed pass, which spares the next one a verification.
   Status record_interruption();
-  // Gives the saved copy of a file that is still changing its extended attributes.
-  Status copy_extended_attributes();
+  // Fails unless each segment record of the saved copy is stored and intact.
+  Status check_records();
+  // Records that a pass has found no change, for a copy whose completion is postponed.
+  Status confirm();
   // Makes the saved copy a plain file or object with its attributes and its seal. Before those, it
   // gets the hard links `new_links`. Returns those of them that are under another quota or exceed
   // the limit on names.
@@ -59,9 +71,19 @@ class Destination {
 
  private:
   Status take_lock();
-  Status check_ownership(const std::string& origin, const std::string& source_identity,
-                         const Attributes& attributes);
-  Status check_unchanged(const EntryStatus& status);
+  // Returns true if the copy is that of another file, which `source` is to replace.
+  Result<bool> check_ownership(SourceFile& source, const std::string& origin,
+                               Replacement replacement, const Attributes& attributes);
+  Result<bool> check_identity(SourceFile& source, const std::string& origin,
+                              Replacement replacement);
+  Status check_unchanged(const EntryStatus& status, SourceFile& source);
+  Status replace_file(const std::string& source_identity, const Attributes& attributes);
+  // Fails if the copy is sealed, and so cannot get `attributes`.
+  [[nodiscard]] Status check_sealed_attributes(const Attributes& attributes) const;
+  // Gives a saved copy the attributes that do not hinder further passes.
+  Status apply_interim_attributes();
+  // Fails if a copy in a cluster lacks an attribute that this process can set.
+  [[nodiscard]] Status check_stored_attributes() const;
   // Returns the end of the last bytes that a segment record describes.
   [[nodiscard]] Result<uint64_t> find_recorded_end() const;
   // Fails if the data has changed since this process has saved or checked it.
@@ -71,6 +93,7 @@ class Destination {
   Status crop_record(uint64_t segment_offset, uint64_t offset);
   // Records the present identity and stamp of the data, and stores the manifest.
   Status save_manifest(Manifest::State state);
+  Status refresh_status();
   Status save_state(Manifest::State state);
   Status set_manifest_lock(int type);
 
@@ -81,13 +104,14 @@ class Destination {
   Manifest manifest_;
   std::unique_ptr<CopyData> data_;
   Attributes stored_attributes_;  // Those that the store enforces.
-  // The last ones that copy_extended_attributes() has set. The store may lack the space for some.
-  std::map<std::string, std::string> copied_extended_attributes_;
+  // The last ones that apply_interim_attributes() has set. A local store may lack some.
+  Attributes interim_attributes_;
   bool is_uncertain_ = false;
   bool needs_verification_ = false;
   std::mutex record_mutex_;
   std::map<uint64_t, SegmentRecord> saved_records_;  // The highest, which a follower needs again.
   std::mutex mutex_;
+  bool has_replaced_bytes_ = false;                    // In the current update.
   std::optional<ReplacedBytesWriter> replaced_bytes_;  // Of the current update.
 };
 

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "shared/common/escape.h"
+#include "tools/copy/format/attribute_values.h"
 #include "tools/copy/stores/manifest_directory.h"
 
 namespace seamfs::copy {
@@ -40,7 +42,37 @@ Result<DirectoryManifest> create_first_manifest(const Location& directory) {
   return manifest;
 }
 
+bool is_equal_except_time(Attributes first, const Attributes& second) {
+  first.modification_time_ns = second.modification_time_ns;
+  return first == second;
+}
+
 }  // namespace
+
+Status check_directory_identity(const DirectoryListing& source, const Location& destination,
+                                bool may_be_shared, const CopyOptions& options) {
+  const auto loaded = load_directory_manifest(destination);
+  if (!loaded || !*loaded) return {};  // prepare_directory() reports the error.
+  const DirectoryManifest& manifest = **loaded;
+  const bool are_known = !source.identity.empty() && !manifest.source_identity.empty();
+  if (manifest.origin.empty() || (are_known ? source.identity == manifest.source_identity
+                                            : source.origin == manifest.origin)) {
+    return {};
+  }
+  // Names that differ only in their case are one directory on exFAT.
+  if (!may_be_shared && Path(source.origin).filename() != Path(manifest.origin).filename()) {
+    return make_error(EEXIST, "refusing to merge it into {}, which is a copy of {}; rename one",
+                      destination.quote(), quote_bytes(manifest.origin));
+  }
+  if (is_equal_except_time(source.attributes, manifest.attributes) ||
+      (options.allows_replacement && !manifest.attributes.is_protected)) {
+    return {};
+  }
+  return make_error(EEXIST,
+                    "refusing to change {}, which is the copy of another directory, {}, with other "
+                    "attributes. To keep both, rename the source or choose another destination",
+                    destination.quote(), quote_bytes(manifest.origin));
+}
 
 bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
                     const Attributes& attributes) {
@@ -76,7 +108,11 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
   const auto old_manifest = prepare_directory(destination, source.attributes);
   SEAMFS_RETURN_IF_ERROR(old_manifest);
   auto manifest = old_manifest;
+  manifest->is_unfinished |= manifest->owns_directory && store.is_file_system() &&
+                             !is_equal_except_time(source.attributes, manifest->attributes);
   manifest->attributes = source.attributes;
+  manifest->origin = source.origin;
+  manifest->source_identity = source.identity;
   // An entry stays until it is deleted on both sides.
   std::erase_if(manifest->entries, [&](const auto& entry) {
     const auto successor = source.entries.find(entry.first);
@@ -85,8 +121,7 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
       return false;
     }
     if (!entry.second.has_contents() && !store.is_file_system()) return has_successor;
-    const auto attributes = find_entry(destination.get_child(entry.first));
-    return attributes && !*attributes;
+    return is_entry_absent(destination.get_child(entry.first));
   });
   for (const auto& [name, attributes] : source.entries) {
     if (has_other_type(*manifest, name, attributes)) {
@@ -112,18 +147,38 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
   return manifest;
 }
 
-Status complete_directory_copy(const Location& destination, const DirectoryManifest& manifest) {
+Status complete_directory_copy(const Location& destination, DirectoryManifest manifest) {
   Store& store = *destination.store;
-  if (!manifest.owns_directory || !store.is_file_system()) return {};
-  const auto status = store.get_status(destination.path);
-  SEAMFS_RETURN_IF_ERROR(status);
   Attributes expected = manifest.attributes;
   expected.is_protected &= store.is_cluster();
   expected.is_write_once &= store.is_cluster();
-  if (*status && (*status)->attributes == expected) return {};
-  const Status changed = store.set_attributes(destination.path, expected);
-  // Another user has provided the empty directory.
-  return !changed && changed.error().code == EPERM ? Status{} : changed;
+  if (!store.is_file_system() || (!manifest.owns_directory && !expected.is_protected)) return {};
+  auto status = store.get_status(destination.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  AttributeNames required_names = list_protections(expected);
+  if (*status && manifest.owns_directory && (*status)->attributes != expected) {
+    const Status changed = store.set_attributes(destination.path, expected);
+    // Another user may have provided the empty directory, which then keeps its owner and mode.
+    if (!changed && changed.error().code != EPERM) return changed;
+    if (store.is_cluster()) {
+      required_names.merge(changed ? list_settable_attributes(expected)
+                                   : list_user_attributes(expected));
+    }
+    status = store.get_status(destination.path);
+    SEAMFS_RETURN_IF_ERROR(status);
+  }
+  if (!*status) return make_error(ENOENT, "it was deleted during the copy");
+  const Attributes& actual = (*status)->attributes;
+  if (const Status checked = check_attributes(actual, expected, required_names); !checked) {
+    return make_error(EPERM, "{}. It existed before the copy, so its owner has to set that",
+                      checked.error().message);
+  }
+  if (!manifest.owns_directory) return {};
+  const DirectoryManifest old_manifest = manifest;
+  manifest.copy_identity = (*status)->identity;
+  manifest.applied_attributes = list_matching_attributes(actual, expected);
+  manifest.is_unfinished = false;
+  return manifest == old_manifest ? Status{} : save_directory_manifest(destination, manifest);
 }
 
 }  // namespace seamfs::copy

@@ -9,6 +9,11 @@ namespace seamfs::copy {
 bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
                     const Attributes& attributes);
 
+// Fails with EEXIST if `destination` is the copy of another directory, which `source` would change.
+// The top directory of a copy `may_be_shared` by sources with different names.
+Status check_directory_identity(const DirectoryListing& source, const Location& destination,
+                                bool may_be_shared, const CopyOptions& options);
+
 // Creates the directory `destination` if necessary, and returns its manifest. That of a new one has
 // no attributes yet. `attributes` are those of the source.
 Result<DirectoryManifest> prepare_directory(const Location& destination,
@@ -19,7 +24,7 @@ Result<DirectoryManifest> prepare_directory(const Location& destination,
 Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
                                                 const Location& destination, Progress& progress);
 
-// Sets the attributes of the directory. Call it after its entries are copied.
-Status complete_directory_copy(const Location& destination, const DirectoryManifest& manifest);
+// Sets the attributes of the directory, and checks them. Call it after its entries are copied.
+Status complete_directory_copy(const Location& destination, DirectoryManifest manifest);
 
 }  // namespace seamfs::copy

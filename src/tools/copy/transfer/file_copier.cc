@@ -1,5 +1,6 @@
 #include "tools/copy/transfer/file_copier.h"
 
+#include "tools/copy/format/attribute_values.h"
 #include "tools/copy/transfer/parallel.h"
 #include "tools/copy/transfer/segment_copier.h"
 
@@ -19,11 +20,18 @@ class CopyPass {
         context_(context) {}
 
   Result<bool> run() {
-    // The size must follow the listing, to include all that the token covers.
-    auto changes = source_.list_changes(kWholeFile, old_.token, kSegmentBytes);
-    SEAMFS_RETURN_IF_ERROR(changes);
-    auto status = source_.get_status();
-    SEAMFS_RETURN_IF_ERROR(status);
+    Result<ChangeList> changes;
+    Result<EntryStatus> status = EntryStatus{old_.attributes};
+    // The size must follow the listing, to include all that the token covers. A new protection must
+    // precede it, because the copy can then no longer take the changes that the listing lacks.
+    AttributeNames protections;
+    do {
+      protections = list_protections(status->attributes);
+      changes = source_.list_changes(kWholeFile, old_.token, kSegmentBytes);
+      SEAMFS_RETURN_IF_ERROR(changes);
+      status = source_.get_status();
+      SEAMFS_RETURN_IF_ERROR(status);
+    } while (!std::ranges::includes(protections, list_protections(status->attributes)));
     const uint64_t size = status->attributes.size;
     const bool was_saved = old_.state != Manifest::State::kUpdating;
     const bool has_same_attributes = status->attributes == old_.attributes;
@@ -32,6 +40,12 @@ class CopyPass {
       return true;
     }
     SEAMFS_RETURN_IF_ERROR(destination_.check_size_limit(size));
+    const bool was_unsealed =
+        was_saved && old_.attributes.is_sealed &&
+        (!status->attributes.is_sealed || size != old_.attributes.size || !changes->ranges.empty());
+    if (was_unsealed || changes->truncated_offset < old_.attributes.size) {
+      SEAMFS_RETURN_IF_ERROR(destination_.keep_state(was_unsealed ? 0 : changes->truncated_offset));
+    }
     const auto stored_size = destination_.get_data().get_size();
     SEAMFS_RETURN_IF_ERROR(stored_size);
     if (std::max(old_.attributes.size, stored_size->value_or(0)) > size) {
@@ -39,6 +53,7 @@ class CopyPass {
       return make_error(ERESTART, "the source keeps shrinking; last to size={}", size);
     }
 
+    SEAMFS_RETURN_IF_ERROR(destination_.declare_survey_header(status->attributes));
     next_ = {.attributes = std::move(status->attributes),
              .segment_digests = old_.segment_digests,
              .token = changes->token};

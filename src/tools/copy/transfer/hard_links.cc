@@ -1,6 +1,7 @@
 #include "tools/copy/transfer/hard_links.h"
 
 #include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/identity.h"
 #include "tools/copy/transfer/parallel.h"
 
 namespace seamfs::copy {
@@ -77,6 +78,33 @@ Result<bool> plan_name(const Name& name, PlannedFile& original, const CopyOption
   return false;
 }
 
+Status save_link_manifest(const Location& file, const Manifest& manifest, const Location& link) {
+  Manifest link_manifest{.state = Manifest::State::kComplete,
+                         .attributes = manifest.attributes,
+                         .copy_identity = manifest.copy_identity};
+  link_manifest.attributes.link_target = make_link_target(file, link);
+  return ManifestDirectory(link).save_manifest(link_manifest);
+}
+
+// Makes the first of `links` the copy, in place of `file`.
+Status move_copy(const Location& file, const Manifest& manifest,
+                 const std::vector<Location>& links) {
+  const ManifestDirectory old_directory(file);
+  const ManifestDirectory new_directory(links.front());
+  const auto segments = old_directory.list_records();
+  SEAMFS_RETURN_IF_ERROR(segments);
+  for (const ByteRange segment : list_units(*segments, kSegmentBytes)) {
+    const auto record = old_directory.load_record(segment.begin);
+    SEAMFS_RETURN_IF_ERROR(record);
+    SEAMFS_RETURN_IF_ERROR(new_directory.save_record(segment.begin, *record));
+  }
+  SEAMFS_RETURN_IF_ERROR(new_directory.save_manifest(manifest));
+  for (const Location& link : std::span(links).subspan(1)) {
+    SEAMFS_RETURN_IF_ERROR(save_link_manifest(links.front(), manifest, link));
+  }
+  return file.store->remove_hard_link(file.path);
+}
+
 }  // namespace
 
 void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context) {
@@ -99,12 +127,33 @@ void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context) {
 
 // As for a copy, the manifest precedes the name.
 Status create_link_copy(const Location& file, const Manifest& manifest, const Location& link) {
-  Manifest link_manifest{.state = Manifest::State::kComplete,
-                         .attributes = manifest.attributes,
-                         .copy_identity = manifest.copy_identity};
-  link_manifest.attributes.link_target = make_link_target(file, link);
-  SEAMFS_RETURN_IF_ERROR(ManifestDirectory(link).save_manifest(link_manifest));
+  SEAMFS_RETURN_IF_ERROR(save_link_manifest(file, manifest, link));
   return file.store->create_hard_link(file.path, link.path);
+}
+
+Result<bool> hand_over_copy(const Location& file, const Manifest& manifest,
+                            const std::vector<Location>& names) {
+  std::vector<Location> links;
+  bool has_equal_copy = false;
+  for (const Location& name : names) {
+    const auto other = ManifestDirectory(name).load_manifest();
+    if (name.path == file.path || !other || !*other) continue;
+    const bool is_link =
+        file.store->is_cluster() && (*other)->copy_identity == manifest.copy_identity;
+    const bool is_equal =
+        (*other)->is_finished() && manifest.is_finished() &&
+        (*other)->compute_digest() == manifest.compute_digest() &&
+        get_file_identity((*other)->source_identity) == get_file_identity(manifest.source_identity);
+    if (!is_link && !is_equal) continue;
+    const auto status = name.store->get_status(name.path);
+    SEAMFS_RETURN_IF_ERROR(status);
+    if (!*status) continue;
+    if (is_link && (*status)->identity == manifest.copy_identity) links.push_back(name);
+    has_equal_copy |= is_equal;
+  }
+  if (links.empty()) return has_equal_copy;
+  SEAMFS_RETURN_IF_ERROR(move_copy(file, manifest, links));
+  return true;
 }
 
 Result<Location> resolve_link_copy(const Location& file) {

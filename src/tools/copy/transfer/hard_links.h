@@ -24,6 +24,10 @@ struct PlannedFile {
 void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context);
 // `manifest` is that of `file`, which is not sealed yet.
 Status create_link_copy(const Location& file, const Manifest& manifest, const Location& link);
+// `file`, which has `manifest`, is to become the copy of another source. Returns true if one of
+// `names` has the same copy. If they are its links, one becomes the copy, and `file` is deleted.
+Result<bool> hand_over_copy(const Location& file, const Manifest& manifest,
+                            const std::vector<Location>& names);
 // Returns the copy that `file` is a link to, or else `file`. Fails with EBADMSG if the two names no
 // longer have one inode.
 Result<Location> resolve_link_copy(const Location& file);

@@ -10,11 +10,13 @@
 #include "tools/copy/stores/manifest_directory.h"
 
 // The files are named replaced/TIME_SIZE/OFFSET_LENGTH_CHECKSUM_TIME. The second time is that of
-// the replacement: a pass can last for hours, and can replace a range twice.
+// the replacement: a pass can last for hours, and can replace a range twice. The files
+// replaced/state_KEY each have an EarlierState.
 namespace seamfs::copy {
 namespace {
 
 constexpr const char* kTimeFormat = "%Y-%m-%dT%H-%M-%E6SZ";
+constexpr std::string_view kStatePrefix = "state_";
 
 Location get_root(const Location& file) {
   return {file.store, get_manifest_path(file.path) / "replaced"};
@@ -24,14 +26,24 @@ std::string format_current_time() {
   return absl::FormatTime(kTimeFormat, absl::Now(), absl::UTCTimeZone());
 }
 
+std::string format_state_name(uint64_t key) { return fmt::format("{}{:016x}", kStatePrefix, key); }
+
 struct ReplacedRange {
   ByteRange range;
   uint64_t checksum = 0;
-  absl::Time time;
+  uint64_t file_size = 0;  // Before its pass.
   Location location;
 };
 
-std::optional<ReplacedRange> parse_range_name(const Location& pass, const std::string& name) {
+// One of the two is set.
+struct Change {
+  absl::Time time;
+  std::optional<ReplacedRange> bytes;
+  std::optional<EarlierState> state;
+};
+
+std::optional<Change> parse_range_name(const Location& pass, uint64_t file_size,
+                                       const std::string& name) {
   const std::vector<std::string> fields = absl::StrSplit(name, '_');
   uint64_t offset = 0;
   uint64_t length = 0;
@@ -42,26 +54,91 @@ std::optional<ReplacedRange> parse_range_name(const Location& pass, const std::s
       !absl::ParseTime(kTimeFormat, fields[3], &time, nullptr)) {
     return std::nullopt;  // An interrupted write has left it.
   }
-  return ReplacedRange{{offset, offset + length}, checksum, time, pass.get_child(name)};
+  return Change{
+      time, ReplacedRange{{offset, offset + length}, checksum, file_size, pass.get_child(name)}};
+}
+
+Result<Change> load_state(const Location& location) {
+  const auto text = location.store->read_file(location.path);
+  SEAMFS_RETURN_IF_ERROR(text);
+  auto state = parse_document<EarlierState>(text->value_or(""));
+  if (!state) {
+    return make_error(EBADMSG, "{} is damaged: {}", location.quote(), state.error().message);
+  }
+  return Change{.time = absl::FromUnixNanos(state->time_ns), .state = std::move(*state)};
+}
+
+// Returns the changes from `time` on, newest first.
+Result<std::vector<Change>> list_kept_changes(const Location& file, absl::Time time) {
+  const Location root = get_root(file);
+  const auto root_names = root.store->list_directory(root.path);
+  SEAMFS_RETURN_IF_ERROR(root_names);
+  std::vector<Change> changes;
+  for (const std::string& root_name : *root_names) {
+    const Location entry = root.get_child(root_name);
+    uint64_t file_size = 0;
+    if (root_name.starts_with(kStatePrefix) && root_name.size() == format_state_name(0).size()) {
+      auto change = load_state(entry);
+      SEAMFS_RETURN_IF_ERROR(change);
+      if (change->state->is_other_file) {
+        time = std::max(time, change->time);
+      } else {
+        changes.push_back(std::move(*change));
+      }
+    } else if (parse_time(root_name) &&
+               absl::SimpleAtoi(root_name.substr(root_name.find('_') + 1), &file_size)) {
+      const auto names = entry.store->list_directory(entry.path);
+      SEAMFS_RETURN_IF_ERROR(names);
+      for (const std::string& name : *names) {
+        if (auto change = parse_range_name(entry, file_size, name)) changes.push_back(*change);
+      }
+    }
+  }
+  std::erase_if(changes, [&](const Change& change) { return change.time < time; });
+  std::ranges::sort(changes, std::greater(), &Change::time);
+  return changes;
 }
 
 class UndoneFile : public SourceFile {
  public:
-  // By the offset of their piece, newest first.
-  using Ranges = std::multimap<uint64_t, ReplacedRange>;
-
-  UndoneFile(std::unique_ptr<SourceFile> base, absl::Time time, uint64_t size, Ranges ranges)
-      : base_(std::move(base)), time_(time), size_(size), ranges_(std::move(ranges)) {}
+  UndoneFile(std::unique_ptr<SourceFile> base, const Location& file, std::vector<Change> changes,
+             Context& context)
+      : base_(std::move(base)), file_(file), changes_(std::move(changes)), context_(context) {
+    for (size_t index = 0; index < changes_.size(); ++index) {
+      const Change& change = changes_[index];
+      if (change.state && change.state->removed_offset < kMaxFileBytes) {
+        truncate_indexes_.push_back(index);
+        expected_ranges_.erase({change.state->removed_offset, kMaxFileBytes});
+        insert_ranges(change.state->written, expected_ranges_);
+      } else if (change.bytes && !change.bytes->range.empty()) {
+        range_indexes_.emplace(get_unit_range(change.bytes->range.begin, kPieceBytes).begin, index);
+      }
+    }
+  }
 
   [[nodiscard]] std::string get_identity() const override {
-    return base_->get_identity() + "@" + std::to_string(absl::ToUnixMicros(time_));
+    return base_->get_identity() + "@" + std::to_string(absl::ToUnixMicros(changes_.back().time));
   }
 
   Result<EntryStatus> get_status() override {
     auto status = base_->get_status();
     SEAMFS_RETURN_IF_ERROR(status);
-    status->attributes.size = std::max(status->attributes.size, size_);
-    status->attributes.is_sealed = false;
+    Attributes& attributes = status->attributes;
+    const Attributes present = attributes;
+    uint64_t size = attributes.size;
+    bool is_exact = false;
+    for (const Change& change : changes_) {
+      if (change.bytes) size = std::max({size, change.bytes->file_size, change.bytes->range.end});
+      if (change.state) attributes = change.state->attributes;
+      if (change.state && change.state->removed_offset < kMaxFileBytes) size = attributes.size;
+      is_exact = change.state && change.state->removed_offset == 0;
+    }
+    attributes.size = size;
+    attributes.is_sealed &= is_exact && !list_damage();
+    // Only the present manifest was checked for its right to set-ID bits.
+    const bool has_same_owner = attributes.uid == present.uid && attributes.gid == present.gid;
+    const uint32_t set_id_bits = has_same_owner ? present.mode & (S_ISUID | S_ISGID) : 0;
+    attributes.mode = S_IFREG | (attributes.mode & (ACCESSPERMS | S_ISVTX | set_id_bits));
     return status;
   }
 
@@ -70,44 +147,99 @@ class UndoneFile : public SourceFile {
     auto changes = base_->list_changes(range, "", unit);
     SEAMFS_RETURN_IF_ERROR(changes);
     if (changes->token == token) return ChangeList{.token = token};
-    for (const auto& [offset, replaced] : find_ranges(range)) {
-      changes->ranges.insert(align_range(replaced.range, unit));
+    for (const size_t index : list_range_indexes(range)) {
+      changes->ranges.insert(align_range(changes_[index].bytes->range, unit));
+    }
+    for (const ByteRange part : expected_ranges_.list_ranges(range)) {
+      changes->ranges.insert(align_range(part, unit));
     }
     return changes;
   }
 
   [[nodiscard]] std::optional<RangeSet> list_damage() const override {
-    return base_->list_damage();
+    auto damage = base_->list_damage();
+    const std::lock_guard lock(mutex_);
+    if (missing_ranges_.empty()) return damage;
+    if (!damage) damage.emplace();
+    insert_ranges(missing_ranges_, *damage);
+    return damage;
   }
 
   Status read(Piece& piece) override {
     SEAMFS_RETURN_IF_ERROR(base_->read(piece));
-    for (const auto& [offset, replaced] : find_ranges(piece.range)) {
-      const ByteRange part = replaced.range.intersect(piece.range);
-      if (part.empty()) continue;
-      const auto bytes = replaced.location.store->read_file(replaced.location.path);
-      SEAMFS_RETURN_IF_ERROR(bytes);
-      if (!*bytes || (*bytes)->size() != replaced.range.size() ||
-          compute_checksum(**bytes) != replaced.checksum) {
-        return make_error(EBADMSG, "{} is damaged", replaced.location.quote());
+    std::vector<size_t> indexes = list_range_indexes(piece.range);
+    std::ranges::copy(truncate_indexes_, std::back_inserter(indexes));
+    std::ranges::sort(indexes);
+    for (const size_t index : indexes) {
+      if (const Change& change = changes_[index]; change.bytes) {
+        SEAMFS_RETURN_IF_ERROR(restore_bytes(*change.bytes, piece));
+      } else {
+        const ByteRange removed =
+            piece.range.intersect({change.state->removed_offset, kMaxFileBytes});
+        for (const ByteRange hole : change.state->written.list_gaps(removed)) {
+          piece.written.erase(hole);
+        }
       }
-      std::memcpy(piece.get_bytes(part).data(), &(**bytes)[part.begin - replaced.range.begin],
-                  part.size());
-      piece.written.insert(part);
+    }
+    piece.fill_holes();
+    for (const ByteRange range : expected_ranges_.list_ranges(piece.range)) {
+      for (const ByteRange gap : piece.written.list_gaps(range)) {
+        SEAMFS_RETURN_IF_ERROR(report_missing_bytes(gap, "they were not kept"));
+      }
     }
     return {};
   }
 
  private:
-  [[nodiscard]] std::ranges::subrange<Ranges::const_iterator> find_ranges(ByteRange range) const {
-    return {ranges_.lower_bound(get_unit_range(range.begin, kPieceBytes).begin),
-            ranges_.lower_bound(range.end)};
+  [[nodiscard]] std::vector<size_t> list_range_indexes(ByteRange range) const {
+    std::vector<size_t> indexes;
+    for (auto entry = range_indexes_.lower_bound(get_unit_range(range.begin, kPieceBytes).begin);
+         entry != range_indexes_.end() && entry->first < range.end; ++entry) {
+      indexes.push_back(entry->second);
+    }
+    return indexes;
+  }
+
+  Status restore_bytes(const ReplacedRange& replaced, Piece& piece) {
+    const ByteRange part = replaced.range.intersect(piece.range);
+    if (part.empty()) return {};
+    const auto bytes = replaced.location.store->read_file(replaced.location.path);
+    SEAMFS_RETURN_IF_ERROR(bytes);
+    if (!*bytes || (*bytes)->size() != replaced.range.size() ||
+        compute_checksum(**bytes) != replaced.checksum) {
+      piece.written.erase(part);
+      return report_missing_bytes(part, replaced.location.quote() + " is damaged");
+    }
+    std::memcpy(piece.get_bytes(part).data(), &(**bytes)[part.begin - replaced.range.begin],
+                part.size());
+    piece.written.insert(part);
+    return {};
+  }
+
+  // Fails unless the command salvages.
+  Status report_missing_bytes(ByteRange range, const std::string& cause) {
+    const std::string text = fmt::format("cannot restore the bytes at offset={} length={}: {}",
+                                         range.begin, range.size(), cause);
+    if (!context_.options.salvages_source) {
+      return make_error(EBADMSG, "{}. --salvage leaves a hole there", text);
+    }
+    fmt::print(stderr, "seamfs: {}: {}\n", file_.quote(), escape_message(text));
+    const bool is_counted = base_->list_damage().has_value();
+    const std::lock_guard lock(mutex_);
+    if (!is_counted && missing_ranges_.empty()) ++context_.progress.salvaged_file_count;
+    missing_ranges_.insert(range);
+    return {};
   }
 
   std::unique_ptr<SourceFile> base_;
-  absl::Time time_;  // Of the oldest replacement.
-  uint64_t size_;
-  Ranges ranges_;
+  Location file_;
+  std::vector<Change> changes_;  // Newest first.
+  Context& context_;
+  std::multimap<uint64_t, size_t> range_indexes_;  // Into `changes_`, by the offset of the piece.
+  std::vector<size_t> truncate_indexes_;
+  RangeSet expected_ranges_;  // Those that the states show to have been written.
+  mutable std::mutex mutex_;
+  RangeSet missing_ranges_;
 };
 
 }  // namespace
@@ -128,53 +260,39 @@ Result<uint64_t> ReplacedBytesWriter::save_ranges(const Piece& piece,
                                                   const RangeSet& ranges) const {
   uint64_t byte_count = 0;
   for (const ByteRange range : ranges.list_ranges()) {
-    SEAMFS_RETURN_IF_ERROR(save_bytes(range.begin, piece.get_string(range)));
+    const std::string_view bytes = piece.get_string(range);
+    const std::string name = fmt::format("{}_{}_{:016x}_{}", range.begin, bytes.size(),
+                                         compute_checksum(bytes), format_current_time());
+    SEAMFS_RETURN_IF_ERROR(directory_.store->create_file(directory_.path / name, bytes));
     byte_count += range.size();
   }
   return byte_count;
 }
 
-Status ReplacedBytesWriter::save_size() const { return save_bytes(0, ""); }
+Status save_earlier_state(const Location& file, uint64_t key, EarlierState state) {
+  const Location location = get_root(file).get_child(format_state_name(key));
+  const auto status = location.store->get_status(location.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (*status) return {};
+  // The names of the ranges have microseconds, and those that follow must not seem older.
+  state.time_ns = absl::ToUnixMicros(absl::Now()) * 1000;
+  return location.store->create_file(location.path, serialize_document(state));
+}
 
-Status ReplacedBytesWriter::save_bytes(uint64_t offset, std::string_view bytes) const {
-  const std::string name = fmt::format("{}_{}_{:016x}_{}", offset, bytes.size(),
-                                       compute_checksum(bytes), format_current_time());
-  return directory_.store->create_file(directory_.path / name, bytes);
+Status disown_replaced_bytes(const Location& file) {
+  const Location root = get_root(file);
+  const auto names = root.store->list_directory(root.path);
+  SEAMFS_RETURN_IF_ERROR(names);
+  if (names->empty()) return {};
+  return save_earlier_state(file, compute_checksum(format_current_time()), {.is_other_file = true});
 }
 
 Result<std::unique_ptr<SourceFile>> undo_replacements(std::unique_ptr<SourceFile> source,
-                                                      const Location& file, absl::Time time) {
-  const Location root = get_root(file);
-  const auto pass_names = root.store->list_directory(root.path);
-  SEAMFS_RETURN_IF_ERROR(pass_names);
-  std::vector<ReplacedRange> replacements;
-  uint64_t size = 0;
-  for (const std::string& pass_name : *pass_names) {
-    uint64_t pass_size = 0;
-    if (!parse_time(pass_name) ||
-        !absl::SimpleAtoi(pass_name.substr(pass_name.find('_') + 1), &pass_size)) {
-      continue;
-    }
-    const Location pass = root.get_child(pass_name);
-    const auto names = pass.store->list_directory(pass.path);
-    SEAMFS_RETURN_IF_ERROR(names);
-    for (const std::string& name : *names) {
-      auto replaced = parse_range_name(pass, name);
-      if (!replaced || replaced->time < time) continue;
-      size = std::max({size, pass_size, replaced->range.end});
-      replacements.push_back(std::move(*replaced));
-    }
-  }
-  if (replacements.empty()) return source;
-  std::ranges::sort(replacements, std::greater(), &ReplacedRange::time);
-  const absl::Time oldest_time = replacements.back().time;
-  UndoneFile::Ranges ranges;
-  for (ReplacedRange& replaced : replacements) {
-    if (replaced.range.empty()) continue;
-    const uint64_t piece_offset = get_unit_range(replaced.range.begin, kPieceBytes).begin;
-    ranges.emplace(piece_offset, std::move(replaced));
-  }
-  return std::make_unique<UndoneFile>(std::move(source), oldest_time, size, std::move(ranges));
+                                                      const Location& file, Context& context) {
+  auto changes = list_kept_changes(file, *context.options.undo_time);
+  SEAMFS_RETURN_IF_ERROR(changes);
+  if (changes->empty()) return source;
+  return std::make_unique<UndoneFile>(std::move(source), file, std::move(*changes), context);
 }
 
 }  // namespace seamfs::copy

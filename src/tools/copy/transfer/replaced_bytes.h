@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include "tools/copy/stores/store.h"
+#include "tools/copy/transfer/context.h"
 
 // The bytes of a copy that a truncate or an overwrite at the source has replaced.
 namespace seamfs::copy {
@@ -18,17 +19,20 @@ class ReplacedBytesWriter {
 
   // Durably stores `ranges` of `piece`, and returns their size.
   [[nodiscard]] Result<uint64_t> save_ranges(const Piece& piece, const RangeSet& ranges) const;
-  // Durably records the size, which a truncate that removes only holes would lose.
-  [[nodiscard]] Status save_size() const;
 
  private:
-  [[nodiscard]] Status save_bytes(uint64_t offset, std::string_view bytes) const;
-
   Location directory_;
 };
 
-// Returns `source`, the copy at `file`, with the bytes that were replaced from `time` on.
+// Durably stores `state` with the present time, unless the copy at `file` has one with `key`.
+Status save_earlier_state(const Location& file, uint64_t key, EarlierState state);
+// Excludes all that was kept so far from undo_replacements(), before another file gets the name.
+Status disown_replaced_bytes(const Location& file);
+
+// Returns `source`, the copy at `file`, with the bytes and attributes that were replaced from the
+// context's undo_time on. Bytes that were added stay, except beyond an
+// EarlierState::removed_offset.
 Result<std::unique_ptr<SourceFile>> undo_replacements(std::unique_ptr<SourceFile> source,
-                                                      const Location& file, absl::Time time);
+                                                      const Location& file, Context& context);
 
 }  // namespace seamfs::copy

@@ -72,7 +72,7 @@ class CopiedFile : public SourceFile {
       // Bytes that a program has written into the holes must not be skipped silently.
       auto stored_data = data_->list_data(range, unit);
       SEAMFS_RETURN_IF_ERROR(stored_data);
-      changes.ranges = std::move(*stored_data);
+      insert_ranges(*stored_data, changes.ranges);
     }
     for (const ByteRange part : data.list_ranges(range)) {
       changes.ranges.insert(align_range(part, unit));
@@ -240,7 +240,7 @@ Result<std::unique_ptr<SourceFile>> open_source(const Location& file, bool needs
   if (!source || !context.options.undo_time) return source;
   const auto original = resolve_link_copy(file);
   SEAMFS_RETURN_IF_ERROR(original);
-  return undo_replacements(std::move(*source), *original, *context.options.undo_time);
+  return undo_replacements(std::move(*source), *original, context);
 }
 
 }  // namespace seamfs::copy

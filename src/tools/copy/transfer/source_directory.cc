@@ -6,14 +6,28 @@
 
 namespace seamfs::copy {
 
-Result<std::optional<Attributes>> find_entry(const Location& location) {
-  const auto status = location.store->get_status(location.path);
-  SEAMFS_RETURN_IF_ERROR(status);
-  if (*status) return (*status)->attributes;
+namespace {
+
+Result<std::optional<EntryStatus>> find_entry_status(const Location& location) {
+  auto status = location.store->get_status(location.path);
+  if (!status || *status) return status;
   const auto manifest = ManifestDirectory(location).load_manifest();
   SEAMFS_RETURN_IF_ERROR(manifest);
-  if (*manifest) return (*manifest)->attributes;
+  if (*manifest) return EntryStatus{(*manifest)->attributes};
   return std::nullopt;
+}
+
+}  // namespace
+
+Result<std::optional<Attributes>> find_entry(const Location& location) {
+  const auto status = find_entry_status(location);
+  SEAMFS_RETURN_IF_ERROR(status);
+  return status->transform([](const EntryStatus& entry) { return entry.attributes; });
+}
+
+bool is_entry_absent(const Location& location) {
+  const auto status = find_entry_status(location);
+  return status && !*status;
 }
 
 Result<DirectoryListing> list_entries(const Location& directory, bool uses_manifests,
@@ -25,9 +39,13 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
     return make_error(ENOENT, "the directory is missing");
   }
   DirectoryListing listing{.attributes = (*status)->attributes,
+                           .origin = store.get_origin(directory.path),
+                           .identity = (*status)->identity,
+                           .stamp = (*status)->stamp,
                            .inode_number = (*status)->inode_number};
-  const auto stored_names = store.list_source_directory(directory.path);
+  auto stored_names = store.list_source_directory(directory.path);
   SEAMFS_RETURN_IF_ERROR(stored_names);
+  std::ranges::sort(stored_names->names);
   std::set<std::string> names(stored_names->names.begin(), stored_names->names.end());
   listing.omissions = stored_names->omissions;
   listing.has_reserved_name = names.erase(std::string(kManifestDirectoryName)) > 0;
@@ -48,7 +66,7 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
         return make_error(EBUSY, "the copy of this directory is unfinished");
       }
       listing.attributes = (*manifest)->attributes;
-      listing.is_owned_by_copy = (*manifest)->owns_directory;
+      listing.identity = (*manifest)->source_identity;
       listing.entries = std::move((*manifest)->entries);
     }
   }
@@ -62,10 +80,15 @@ Result<DirectoryListing> list_entries(const Location& directory, bool uses_manif
     if (S_ISREG(attributes.mode)) names.insert(name);  // For its size.
   }
   for (const std::string& name : names) {
-    auto attributes = find_entry(directory.get_child(name));
+    auto entry = find_entry_status(directory.get_child(name));
     // Opening the entry reports the error, and the other entries are still processed.
-    if (!attributes) attributes = Attributes{.mode = S_IFREG};
-    if (*attributes) listing.entries[name] = std::move(**attributes);
+    if (!entry) entry = EntryStatus{{.mode = S_IFREG}};
+    if (*entry) {
+      listing.entries[name] = std::move((*entry)->attributes);
+      listing.entry_stamps[name] = std::move((*entry)->stamp);
+    } else if (std::ranges::binary_search(stored_names->names, name)) {
+      listing.has_vanished_entry = true;
+    }
   }
   return listing;
 }

@@ -9,14 +9,21 @@ namespace seamfs::copy {
 // Returns the attributes of a file, directory or link, also of a copy that exists only in parts.
 Result<std::optional<Attributes>> find_entry(const Location& location);
 
+// False also if the store does not answer.
+bool is_entry_absent(const Location& location);
+
 struct DirectoryListing {
   Attributes attributes;
-  std::map<std::string, Attributes> entries;  // Excludes the manifests.
-  std::vector<Error> omissions;               // As DirectoryNames::omissions.
-  std::optional<Error> manifest_error;        // Of the manifest that was skipped.
+  std::map<std::string, Attributes> entries;        // Excludes the manifests.
+  std::vector<Error> omissions;                     // As DirectoryNames::omissions.
+  std::optional<Error> manifest_error;              // Of the manifest that was skipped.
+  std::map<std::string, std::string> entry_stamps;  // Empty for an entry with only a manifest.
+  std::string origin;
+  std::string identity;  // Of a copy: that of its source. Empty if it is unknown.
+  std::string stamp;     // From before the listing.
   uint64_t inode_number = 0;
+  bool has_vanished_entry = false;
   bool has_manifest = false;
-  bool is_owned_by_copy = false;         // As DirectoryManifest::owns_directory.
   bool has_reserved_name = false;        // An entry is named kManifestDirectoryName.
   std::set<std::string> recorded_names;  // Those that the manifest has.
 };

@@ -17,6 +17,10 @@ Status make_output_error() {
   return make_error(code, "cannot write the output: {}", std::generic_category().message(code));
 }
 
+Status make_changed_source_error() {
+  return make_error(EAGAIN, "it has changed during the copy, so the output is not usable");
+}
+
 class StreamCopier {
  public:
   StreamCopier(SourceFile& source, int descriptor, const ManifestDirectory* directory,
@@ -46,10 +50,10 @@ class StreamCopier {
     const auto last_status = source_.get_status();
     SEAMFS_RETURN_IF_ERROR(last_status);
     const uint64_t size = manifest_.attributes.size;
-    if (last_status->attributes.size != size || changes->removed_offset < size ||
-        !changes->ranges.empty()) {
-      return make_error(EAGAIN, "it has changed during the copy, so the output is not usable");
-    }
+    if (last_status->attributes.size != size) return make_changed_source_error();
+    const bool has_stayed_sealed =
+        status->attributes.is_sealed && last_status->stamp == status->stamp;
+    if (!has_stayed_sealed) SEAMFS_RETURN_IF_ERROR(compare_pieces(*changes));
     manifest_.is_salvaged = source_.list_damage().has_value();
     manifest_.attributes.is_sealed &= !manifest_.is_salvaged;
     return directory_ != nullptr ? directory_->save_manifest(manifest_) : Status{};
@@ -85,7 +89,25 @@ class StreamCopier {
     return {};
   }
 
+  // Servers also give new versions to the bytes that they convert to stripes or repair.
+  Status compare_pieces(ChangeList changes) {
+    const ByteRange file{0, manifest_.attributes.size};
+    changes.ranges.insert(file.intersect({changes.removed_offset, kMaxFileBytes}));
+    for (const ByteRange part : list_units(changes.ranges, kPieceBytes, file)) {
+      const BufferPool::Lease buffer = context_.buffers.acquire();
+      Piece piece{get_unit_range(part.begin, kPieceBytes).intersect(file), buffer.get()};
+      SEAMFS_RETURN_IF_ERROR(source_.read(piece));
+      if (Contents::from_piece(piece).compute_digest() !=
+          piece_digests_[part.begin / kPieceBytes]) {
+        return make_changed_source_error();
+      }
+    }
+    return {};
+  }
+
   Status record_piece(const Piece& piece) {
+    const Contents contents = Contents::from_piece(piece);
+    piece_digests_.push_back(contents.compute_digest());
     if (directory_ == nullptr) {
       if (piece.written.contains(piece.range)) return {};
       return make_error(ENODATA,
@@ -93,7 +115,7 @@ class StreamCopier {
                         "to record the holes",
                         piece.written.list_gaps(piece.range).front().begin);
     }
-    contents_.replace(piece.range, Contents::from_piece(piece));
+    contents_.replace(piece.range, contents);
     const ByteRange segment = get_unit_range(piece.range.begin, kSegmentBytes);
     if (piece.range.end < std::min(segment.end, manifest_.attributes.size)) return {};
     if (contents_.written.empty()) return {};
@@ -120,6 +142,7 @@ class StreamCopier {
   const ManifestDirectory* directory_;
   Context& context_;
   Manifest manifest_;
+  std::vector<uint64_t> piece_digests_;
   Contents contents_;  // Of the current segment.
 };
 

@@ -5,24 +5,14 @@
 #include "shared/common/escape.h"
 #include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/directory_copier.h"
-#include "tools/copy/transfer/file_copier.h"
+#include "tools/copy/transfer/identity.h"
 #include "tools/copy/transfer/parallel.h"
-#include "tools/copy/transfer/source.h"
 
 namespace seamfs::copy {
 namespace {
 
-constexpr int kMaxPassCount = 4;
-// Each assembly of an S3 object copies all of it within the server.
-constexpr std::chrono::minutes kAssemblyDelay{10};
-
-bool is_ready_for_completion(const Attributes& attributes, const Store& destination) {
-  const auto age = std::chrono::system_clock::now() -
-                   std::chrono::sys_time<Duration>(
-                       Duration(std::max<int64_t>(attributes.modification_time_ns, 0)));
-  return destination.is_file_system() || attributes.is_sealed || attributes.size <= kPieceBytes ||
-         age > kAssemblyDelay;
-}
+constexpr int kMaxRoundCount = 5;  // Of run_to_completion().
+constexpr size_t kProbeCount = 4;  // Of copies, in each round of a follower.
 
 // Returns the names whose stored form is that of another entry, which needs no escapes or is first.
 std::vector<std::string> list_ambiguous_names(const DirectoryListing& listing, const Store& store) {
@@ -42,7 +32,8 @@ std::vector<std::string> list_ambiguous_names(const DirectoryListing& listing, c
 // Reports what `listing` lacks, and removes the entries that its manifest may not have. Repairs the
 // manifest of `destination`.
 Status check_directory_manifests(const Location& source, const Location& destination,
-                                 bool needs_manifest, DirectoryListing& listing, Context& context) {
+                                 bool needs_manifest, DirectoryListing& listing,
+                                 std::set<Path>& salvaged_directories, Context& context) {
   for (const Error& error : listing.omissions)
     context.progress.report_failure(source.quote(), error);
   std::erase_if(listing.entries, [&](const auto& entry) {
@@ -55,7 +46,7 @@ Status check_directory_manifests(const Location& source, const Location& destina
       listing.has_reserved_name && !listing.manifest_error && !source.store->is_cluster()) {
     listing.manifest_error = {ENOENT, "its manifest is missing"};
   }
-  if (listing.manifest_error) {
+  if (listing.manifest_error && salvaged_directories.insert(source.path).second) {
     fmt::print(stderr, "seamfs: {}: it may lack entries and attributes: {}\n", source.quote(),
                escape_message(listing.manifest_error->message));
     ++context.progress.salvaged_file_count;
@@ -63,12 +54,79 @@ Status check_directory_manifests(const Location& source, const Location& destina
   return context.options.repairs_destination ? repair_directory_manifest(destination) : Status{};
 }
 
+bool is_refused(const FileTask& task) {
+  return !task.status && task.status.error().code == kOtherFileError;
+}
+
+// The next round finds a renamed entry under its new name. One that a manifest names must exist.
+bool has_vanished(const Location& source, const Status& status, bool needs_manifest) {
+  return !status && status.error().code == ENOENT && !needs_manifest && is_entry_absent(source);
+}
+
 }  // namespace
 
 bool TreeCopier::run_round() {
+  probe_copies();
+  return copy_tree();
+}
+
+// A round misses a file that is renamed during its listing, and the destination may have lost what
+// an earlier round has saved. So the last one checks both, and has little else to do.
+bool TreeCopier::run_to_completion() {
+  Progress& progress = context_.progress;
+  is_completing_ = true;
+  forget_copies();
+  for (int round_count = 1;; ++round_count) {
+    copied_directories_.clear();
+    if (!copy_tree()) return false;
+    if (context_.options.shard_count > 0) return true;
+    if (round_count == 1) continue;
+    const std::optional<Location> changed_directory = find_changed_directory();
+    if (!changed_directory && (!has_new_copy_ || round_count == kMaxRoundCount)) break;
+    if (round_count < kMaxRoundCount) continue;
+    progress.report_failure(
+        changed_directory->quote(),
+        {EAGAIN, fmt::format("its entries are still changing after {} rounds, so "
+                             "the copy may lack some. Repeat the command",
+                             kMaxRoundCount)});
+    return false;
+  }
+  const uint64_t old_failure_count = progress.failure_count;
+  check_retained_entries(std::move(retained_entries_), context_);
+  return progress.failure_count == old_failure_count;
+}
+
+std::optional<Location> TreeCopier::find_changed_directory() {
+  for (const auto& [directory, stamp] : source_stamps_) {
+    if (stamp.empty()) continue;
+    const auto status = directory.store->get_status(directory.path);
+    if (!status || !*status || (*status)->stamp != stamp) return directory;
+  }
+  return has_vanished_entry_ ? std::optional(source_) : std::nullopt;
+}
+
+void TreeCopier::probe_copies() {
+  auto entry = states_.upper_bound(last_probed_path_);
+  for (size_t count = std::min(kProbeCount, states_.size()); count > 0; --count, ++entry) {
+    if (entry == states_.end()) entry = states_.begin();
+    last_probed_path_ = entry->first;
+    const FileState& state = entry->second;
+    if (!is_copy_unchanged({destination_.store, state.copy_path}, state)) return forget_copies();
+  }
+}
+
+void TreeCopier::forget_copies() {
+  states_.clear();
+  copied_directories_.clear();
+}
+
+bool TreeCopier::copy_tree() {
   Progress& progress = context_.progress;
   const uint64_t old_failure_count = progress.failure_count;
   destination_inode_number_ = 0;
+  source_stamps_.clear();
+  retained_entries_.clear();
+  has_vanished_entry_ = has_new_copy_ = false;
   const auto attributes = find_entry(source_);
   if (!attributes) {
     progress.report_failure(source_.quote(), attributes.error());
@@ -79,18 +137,24 @@ bool TreeCopier::run_round() {
   } else if (!(*attributes)->has_contents()) {
     progress.report_failure(source_.quote(), {EINVAL, "it is a special file; name its directory"});
   } else {
-    add_entry(source_, destination_, **attributes, /*needs_manifest=*/false);
+    const auto status = source_.store->get_status(source_.path).value_or(std::nullopt);
+    add_entry(source_, destination_, **attributes, status ? status->stamp : "",
+              /*needs_manifest=*/false);
   }
   states_.clear();
   if (destination_.store->is_cluster()) plan_links();
   copy_files([](const FileTask& task) { return task.needs_copy == true; });
+  replace_moved_files();
   std::set<Path> refused_links;
   for (const FileTask& task : files_) {
     for (const Location& link : task.refused_links) refused_links.insert(link.path);
   }
   copy_files([&](const FileTask& task) { return refused_links.contains(task.destination.path); });
   for (FileTask& task : std::exchange(files_, {})) {
-    if (task.needs_copy == true) states_[task.source.path] = std::move(task.state);
+    if (is_refused(task)) progress.report_failure(task.source.quote(), task.status.error());
+    has_new_copy_ |= task.is_new_copy;
+    has_vanished_entry_ |= task.has_vanished;
+    if (task.state.has_copy()) states_[task.source.path] = std::move(task.state);
   }
   for (const auto& [directory, manifest] : std::exchange(directories_, {})) {
     if (const Status status = complete_directory_copy(directory, manifest); !status) {
@@ -103,38 +167,97 @@ bool TreeCopier::run_round() {
 }
 
 void TreeCopier::copy_files(const std::function<bool(const FileTask&)>& is_selected) {
+  const auto count_pending_bytes = [&](const FileTask& task) -> uint64_t {
+    return context_.options.is_following || task.state.has_copy() ? 0 : task.attributes.size;
+  };
   std::vector<FileTask*> tasks;
   uint64_t byte_count = 0;
   for (FileTask& task : files_) {
     if (!is_selected(task)) continue;
     tasks.push_back(&task);
-    byte_count += task.attributes.size;
+    byte_count += count_pending_bytes(task);
   }
-  const bool is_following = context_.options.is_following;
-  PendingBytes pending(context_.progress, is_following ? 0 : byte_count);
+  PendingBytes pending(context_.progress, byte_count);
   std::ignore = run_in_parallel(tasks.size(), context_.options.job_count, [&](size_t index) {
-    FileTask& task = *tasks[index];
-    if (!is_following) pending.subtract(task.attributes.size);
-    if (const Status status = is_following ? follow_file(task) : copy_file(task); !status) {
-      context_.progress.report_failure(task.source.quote(), status.error());
-      task.state = {};
-    }
+    pending.subtract(count_pending_bytes(*tasks[index]));
+    run_task(*tasks[index]);
     return Status{};
   });
 }
 
+void TreeCopier::run_task(FileTask& task) {
+  task.status = is_completing_ ? complete_file(task, context_) : follow_file(task, context_);
+  if (task.status) return;
+  task.state = {};
+  if (has_vanished(task.source, task.status, task.needs_manifest)) {
+    task.has_vanished = true;
+  } else if (!is_refused(task)) {
+    context_.progress.report_failure(task.source.quote(), task.status.error());
+  }
+}
+
+void TreeCopier::replace_moved_files() {
+  if (context_.options.shard_count > 0 || std::ranges::none_of(files_, is_refused)) return;
+  std::optional<std::vector<Location>> copied_files;
+  std::set<std::string> saved_identities;
+  const auto is_kept_elsewhere = [&](const Location& file) -> Result<bool> {
+    const auto manifest = ManifestDirectory(file).load_manifest();
+    SEAMFS_RETURN_IF_ERROR(manifest);
+    if (!*manifest || (*manifest)->attributes.is_sealed) return false;
+    const auto status = file.store->get_status(file.path);
+    SEAMFS_RETURN_IF_ERROR(status);
+    const bool is_saved =
+        saved_identities.contains(get_file_identity((*manifest)->source_identity));
+    const bool has_links = !(*manifest)->attributes.link_group.empty() ||
+                           (*status && !(*status)->attributes.link_group.empty());
+    if (!has_links || source_stamps_.empty()) return is_saved;
+    if (!copied_files) {
+      auto files = list_copied_files(destination_);
+      SEAMFS_RETURN_IF_ERROR(files);
+      copied_files = std::move(*files);
+    }
+    const auto has_other_name = hand_over_copy(file, **manifest, *copied_files);
+    SEAMFS_RETURN_IF_ERROR(has_other_name);
+    return is_saved || *has_other_name;
+  };
+  // Each replacement may free another name, as after a rotation of logs.
+  for (bool has_progress = true; has_progress;) {
+    for (const FileTask& task : files_) {
+      if (task.state.has_copy()) saved_identities.insert(task.state.file_identity);
+    }
+    std::set<const FileTask*> selected_tasks;
+    for (FileTask& task : files_) {
+      if (!is_refused(task) || task.replacement == Replacement::kUnsealed) continue;
+      const auto is_kept = is_kept_elsewhere(task.destination);
+      if (!is_kept) task.status = make_error(kOtherFileError, "{}", is_kept.error().message);
+      if (is_kept != true) continue;
+      task.replacement = Replacement::kUnsealed;
+      selected_tasks.insert(&task);
+    }
+    copy_files([&](const FileTask& task) { return selected_tasks.contains(&task); });
+    has_progress = !selected_tasks.empty();
+  }
+}
+
 void TreeCopier::add_entry(const Location& source, const Location& destination,
-                           const Attributes& attributes, bool needs_manifest) {
-  Status status;
+                           const Attributes& attributes, const std::string& stamp,
+                           bool needs_manifest) {
   if (S_ISREG(attributes.mode)) {
     FileState& state = states_[source.path];
-    const bool has_copy = state.destination != nullptr || !state.source_stamp.empty();
     files_.push_back(
-        {{source, destination, attributes, has_copy}, std::move(state), needs_manifest});
+        {{source, destination, attributes, state.has_copy()},
+         std::move(state),
+         stamp,
+         needs_manifest,
+         context_.options.allows_replacement ? Replacement::kUnprotected : Replacement::kNone});
   } else if (S_ISDIR(attributes.mode)) {
-    status = add_directory(source, destination, needs_manifest);
+    const Status status = add_directory(source, destination, needs_manifest);
+    if (has_vanished(source, status, needs_manifest)) {
+      has_vanished_entry_ = true;
+    } else if (!status) {
+      context_.progress.report_failure(source.quote(), status.error());
+    }
   }
-  if (!status) context_.progress.report_failure(source.quote(), status.error());
 }
 
 Status TreeCopier::add_directory(const Location& source, const Location& destination,
@@ -146,8 +269,8 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
     return make_error(EINVAL, "the destination {} is the source or lies in it",
                       destination_.quote());
   }
-  SEAMFS_RETURN_IF_ERROR(
-      check_directory_manifests(source, destination, needs_manifest, *listing, context_));
+  SEAMFS_RETURN_IF_ERROR(check_directory_manifests(source, destination, needs_manifest, *listing,
+                                                   salvaged_directories_, context_));
   if (needs_manifest && !listing->has_manifest && !listing->manifest_error) {
     return make_error(ENOENT,
                       "it was not copied, or its manifests with its holes are missing. Copy it by "
@@ -162,25 +285,35 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
                                      {EEXIST, "another name has the same key; rename one of them"});
     listing->entries.erase(name);
   }
+  source_stamps_.emplace_back(source, listing->stamp);
+  if (listing->has_vanished_entry) has_vanished_entry_ = true;
   std::optional<DirectoryManifest> manifest;
-  DirectoryManifest outline{.attributes = listing->attributes};
+  DirectoryManifest outline{.attributes = listing->attributes,
+                            .source_identity = listing->identity};
   for (const auto& [name, attributes] : listing->entries) {
     outline.entries[name] =
         attributes.has_contents() ? Attributes{attributes.mode & S_IFMT} : attributes;
   }
-  if (context_.options.shard_count > 0) {
-    SEAMFS_RETURN_IF_ERROR(prepare_directory(destination, listing->attributes));
-  } else if (std::exchange(copied_directories_[source.path], outline) != outline) {
-    auto created = create_directory_copy(*listing, destination, context_.progress);
+  if (std::exchange(copied_directories_[source.path], outline) != outline) {
+    SEAMFS_RETURN_IF_ERROR(check_directory_identity(
+        *listing, destination, /*may_be_shared=*/source.path == source_.path, context_.options));
+    auto created = context_.options.shard_count > 0
+                       ? prepare_directory(destination, listing->attributes)
+                       : create_directory_copy(*listing, destination, context_.progress);
     SEAMFS_RETURN_IF_ERROR(created);
-    manifest = std::move(*created);
+    if (context_.options.shard_count == 0) manifest = std::move(*created);
   }
   for (const auto& [name, attributes] : listing->entries) {
     if (manifest && has_other_type(*manifest, name, attributes)) continue;
     add_entry(source.get_child(name), destination.get_child(name), attributes,
-              listing->recorded_names.contains(name));
+              listing->entry_stamps[name], listing->recorded_names.contains(name));
   }
-  if (manifest) directories_.emplace_back(destination, std::move(*manifest));
+  if (!manifest) return {};
+  for (const auto& [name, attributes] : manifest->entries) {
+    if (!is_completing_ || !attributes.has_contents() || listing->entries.contains(name)) continue;
+    retained_entries_.push_back({destination.get_child(name), S_ISDIR(attributes.mode)});
+  }
+  directories_.emplace_back(destination, std::move(*manifest));
   return {};
 }
 
@@ -204,77 +337,6 @@ void TreeCopier::plan_links() {
       context_.progress.report_failure(task.source.quote(), task.needs_copy.error());
     }
   }
-}
-
-Status TreeCopier::complete_file(FileTask& task, Destination& destination) {
-  if (!task.new_links.empty() &&
-      destination.get_manifest().attributes.link_group != task.attributes.link_group) {
-    return make_error(EAGAIN, "its hard links have changed during the copy. Repeat the command");
-  }
-  auto refused_links = destination.complete(task.new_links);
-  SEAMFS_RETURN_IF_ERROR(refused_links);
-  task.refused_links = *std::move(refused_links);
-  return {};
-}
-
-Result<std::unique_ptr<Destination>> TreeCopier::open_destination(const FileTask& task,
-                                                                  SourceFile& source) {
-  const auto status = source.get_status();
-  SEAMFS_RETURN_IF_ERROR(status);
-  return Destination::open(task.destination, task.source.store->get_origin(task.source.path),
-                           source.get_identity(), status->attributes, context_);
-}
-
-Status TreeCopier::copy_file(FileTask& task) {
-  const auto source = open_source(task.source, task.needs_manifest, context_);
-  SEAMFS_RETURN_IF_ERROR(source);
-  SEAMFS_RETURN_IF_ERROR((*source)->save_writes());
-  const auto destination = open_destination(task, **source);
-  SEAMFS_RETURN_IF_ERROR(destination);
-  for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
-    const auto is_current = run_copy_pass(**source, **destination, context_);
-    SEAMFS_RETURN_IF_ERROR(is_current);
-    if (context_.options.shard_count == 0) {
-      if (!*is_current) continue;
-      SEAMFS_RETURN_IF_ERROR(complete_file(task, **destination));
-    }
-    ++context_.progress.file_count;
-    return {};
-  }
-  return make_error(EAGAIN,
-                    "it is still changing after {} passes. Repeat the command, or use --follow",
-                    kMaxPassCount);
-}
-
-Status TreeCopier::follow_file(FileTask& task) {
-  FileState& state = task.state;
-  const auto source = open_source(task.source, task.needs_manifest, context_);
-  if (!source && source.error().code == ENOENT && task.source.store->is_cluster()) return {};
-  SEAMFS_RETURN_IF_ERROR(source);
-  const auto status = (*source)->get_status();
-  SEAMFS_RETURN_IF_ERROR(status);
-  if (!state.destination && status->stamp == state.source_stamp && task.new_links.empty()) {
-    if (status->attributes.is_sealed) return {};
-    // A writer whose clock is behind does not raise the modification time.
-    const auto changes = (*source)->list_changes(kWholeFile, state.token, kSegmentBytes);
-    SEAMFS_RETURN_IF_ERROR(changes);
-    if (changes->ranges.empty() && changes->removed_offset >= status->attributes.size) return {};
-  }
-  if (!state.destination) {
-    auto destination = open_destination(task, **source);
-    SEAMFS_RETURN_IF_ERROR(destination);
-    state.destination = std::move(*destination);
-  }
-  const auto is_current = run_copy_pass(**source, *state.destination, context_);
-  SEAMFS_RETURN_IF_ERROR(is_current);
-  const Manifest& manifest = state.destination->get_manifest();
-  if (!*is_current || !is_ready_for_completion(manifest.attributes, *task.destination.store)) {
-    return state.destination->copy_extended_attributes();
-  }
-  if (manifest.state != Manifest::State::kComplete) ++context_.progress.file_count;
-  SEAMFS_RETURN_IF_ERROR(complete_file(task, *state.destination));
-  state = {nullptr, status->stamp, manifest.token};
-  return {};
 }
 
 }  // namespace seamfs::copy
