@@ -166,7 +166,7 @@ class UndoneFile : public SourceFile {
   }
 
   Status read(Piece& piece) override {
-    SEAMFS_RETURN_IF_ERROR(base_->read(piece));
+    SEAMFS_RETURN_IF_ERROR(read_base(piece));
     std::vector<size_t> indexes = list_range_indexes(piece.range);
     std::ranges::copy(truncate_indexes_, std::back_inserter(indexes));
     std::ranges::sort(indexes);
@@ -198,6 +198,22 @@ class UndoneFile : public SourceFile {
       indexes.push_back(entry->second);
     }
     return indexes;
+  }
+
+  // The earlier size may end within a block of the base, whose checksum covers all of it.
+  Status read_base(Piece& piece) {
+    if (piece.range.end % kBlockBytes == 0) return base_->read(piece);
+    const auto status = base_->get_status();
+    SEAMFS_RETURN_IF_ERROR(status);
+    const uint64_t end = std::min(align_range(piece.range, kBlockBytes).end, status->attributes.size);
+    if (end <= piece.range.end) return base_->read(piece);
+    std::vector<std::byte> buffer(end - piece.range.begin);
+    Piece extended{{piece.range.begin, end}, buffer.data()};
+    SEAMFS_RETURN_IF_ERROR(base_->read(extended));
+    std::memcpy(piece.buffer, buffer.data(), piece.range.size());
+    piece.written = std::move(extended.written);
+    piece.written.erase({piece.range.end, end});
+    return {};
   }
 
   Status restore_bytes(const ReplacedRange& replaced, Piece& piece) {
