@@ -49,24 +49,29 @@ bool is_equal_except_time(Attributes first, const Attributes& second) {
 
 }  // namespace
 
-Status check_directory_identity(const DirectoryListing& source, const Location& destination,
-                                bool may_be_shared, const CopyOptions& options) {
+Result<DirectoryRelation> check_directory_identity(const DirectoryListing& source,
+                                                   const Location& destination, bool may_be_shared,
+                                                   const CopyOptions& options) {
   const auto loaded = load_directory_manifest(destination);
-  if (!loaded || !*loaded) return {};  // prepare_directory() reports the error.
+  if (!loaded || !*loaded)
+    return DirectoryRelation::kSame;  // prepare_directory() reports the error.
   const DirectoryManifest& manifest = **loaded;
   const bool are_known = !source.identity.empty() && !manifest.source_identity.empty();
   if (manifest.origin.empty() || (are_known ? source.identity == manifest.source_identity
                                             : source.origin == manifest.origin)) {
-    return {};
+    return DirectoryRelation::kSame;
   }
   // Names that differ only in their case are one directory on exFAT.
   if (!may_be_shared && Path(source.origin).filename() != Path(manifest.origin).filename()) {
     return make_error(EEXIST, "refusing to merge it into {}, which is a copy of {}; rename one",
                       destination.quote(), quote_bytes(manifest.origin));
   }
-  if (is_equal_except_time(source.attributes, manifest.attributes) ||
-      (options.allows_replacement && !manifest.attributes.is_protected)) {
-    return {};
+  if (options.allows_replacement && !manifest.attributes.is_protected)
+    return DirectoryRelation::kSame;
+  if (is_equal_except_time(source.attributes, manifest.attributes)) {
+    const bool has_all_names = std::ranges::all_of(
+        manifest.entries, [&](const auto& entry) { return source.entries.contains(entry.first); });
+    return has_all_names ? DirectoryRelation::kContinuation : DirectoryRelation::kOther;
   }
   return make_error(EEXIST,
                     "refusing to change {}, which is the copy of another directory, {}, with other "
@@ -103,7 +108,8 @@ Result<DirectoryManifest> prepare_directory(const Location& destination,
 }
 
 Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
-                                                const Location& destination, Progress& progress) {
+                                                const Location& destination, bool records_identity,
+                                                Progress& progress) {
   Store& store = *destination.store;
   const auto old_manifest = prepare_directory(destination, source.attributes);
   SEAMFS_RETURN_IF_ERROR(old_manifest);
@@ -111,8 +117,10 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
   manifest->is_unfinished |= manifest->owns_directory && store.is_file_system() &&
                              !is_equal_except_time(source.attributes, manifest->attributes);
   manifest->attributes = source.attributes;
-  manifest->origin = source.origin;
-  manifest->source_identity = source.identity;
+  if (records_identity) {
+    manifest->origin = source.origin;
+    manifest->source_identity = source.identity;
+  }
   // An entry stays until it is deleted on both sides.
   std::erase_if(manifest->entries, [&](const auto& entry) {
     const auto successor = source.entries.find(entry.first);

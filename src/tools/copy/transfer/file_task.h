@@ -26,7 +26,7 @@ struct FileTask : PlannedFile {
   Replacement replacement = Replacement::kNone;
 
   Status status;
-  bool has_vanished = false;  // The source has, since the listing.
+  bool has_vanished = false;            // The source has, since the listing.
   bool is_new_copy = false;             // No earlier round had saved it, or that copy was lost.
   std::vector<Location> refused_links;  // Of `new_links`. They become separate copies.
 };

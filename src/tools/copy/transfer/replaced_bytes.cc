@@ -205,7 +205,8 @@ class UndoneFile : public SourceFile {
     if (piece.range.end % kBlockBytes == 0) return base_->read(piece);
     const auto status = base_->get_status();
     SEAMFS_RETURN_IF_ERROR(status);
-    const uint64_t end = std::min(align_range(piece.range, kBlockBytes).end, status->attributes.size);
+    const uint64_t end =
+        std::min(align_range(piece.range, kBlockBytes).end, status->attributes.size);
     if (end <= piece.range.end) return base_->read(piece);
     std::vector<std::byte> buffer(end - piece.range.begin);
     Piece extended{{piece.range.begin, end}, buffer.data()};

@@ -116,6 +116,7 @@ void TreeCopier::probe_copies() {
 }
 
 void TreeCopier::forget_copies() {
+  has_last_round_succeeded_ = false;
   states_.clear();
   copied_directories_.clear();
 }
@@ -161,9 +162,9 @@ bool TreeCopier::copy_tree() {
       progress.report_failure(directory.quote(), status.error());
     }
   }
-  if (progress.failure_count == old_failure_count) return true;
-  copied_directories_.clear();
-  return false;
+  has_last_round_succeeded_ = progress.failure_count == old_failure_count;
+  if (!has_last_round_succeeded_) copied_directories_.clear();
+  return has_last_round_succeeded_;
 }
 
 void TreeCopier::copy_files(const std::function<bool(const FileTask&)>& is_selected) {
@@ -295,11 +296,20 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
         attributes.has_contents() ? Attributes{attributes.mode & S_IFMT} : attributes;
   }
   if (std::exchange(copied_directories_[source.path], outline) != outline) {
-    SEAMFS_RETURN_IF_ERROR(check_directory_identity(
-        *listing, destination, /*may_be_shared=*/source.path == source_.path, context_.options));
-    auto created = context_.options.shard_count > 0
-                       ? prepare_directory(destination, listing->attributes)
-                       : create_directory_copy(*listing, destination, context_.progress);
+    const auto relation = check_directory_identity(
+        *listing, destination, /*may_be_shared=*/source.path == source_.path, context_.options);
+    SEAMFS_RETURN_IF_ERROR(relation);
+    // A successful round has shown that the files of those names continue their copies too.
+    const bool records_identity =
+        *relation == DirectoryRelation::kSame ||
+        (*relation == DirectoryRelation::kContinuation && has_last_round_succeeded_);
+    if (*relation == DirectoryRelation::kContinuation && !records_identity) {
+      copied_directories_.erase(source.path);
+    }
+    auto created =
+        context_.options.shard_count > 0
+            ? prepare_directory(destination, listing->attributes)
+            : create_directory_copy(*listing, destination, records_identity, context_.progress);
     SEAMFS_RETURN_IF_ERROR(created);
     if (context_.options.shard_count == 0) manifest = std::move(*created);
   }

@@ -46,6 +46,7 @@ class TreeCopier {
   bool is_completing_ = false;        // In run_to_completion().
   std::map<Path, FileState> states_;  // By source path, from the last round.
   Path last_probed_path_;
+  bool has_last_round_succeeded_ = false;
   // By source path: the directories that earlier rounds have copied, without their files'
   // attributes.
   std::map<Path, DirectoryManifest> copied_directories_;
