@@ -88,7 +88,9 @@ def test_sealed_copy_is_not_continued(cluster, source, tmp_path):
 
 
 @pytest.mark.parametrize("mistake", ["replace", "truncate", "unseal"])
-def test_undo_returns_the_size_holes_and_attributes(cluster, source, destination, restored, mistake):
+def test_undo_returns_the_size_holes_and_attributes(
+    cluster, source, destination, restored, mistake
+):
     path = source.path / "line"
     write_survey(path, 10, missing_records=[7])
     os.setxattr(path, "user.line", b"1")

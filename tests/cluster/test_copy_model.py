@@ -301,7 +301,7 @@ class CopyModel:
                 self.is_state_of(states[candidate], file, first_indexes[file])
                 for candidate in names
                 if candidate in states
-            ), f"{name} has {states.get(name)}, expected one of {file.states[first_indexes[file] :]}"
+            ), f"{name} has {states.get(name)}, expected a recent one of {file.states}"
             self.saved_files.add(file)
 
 

@@ -1,0 +1,10 @@
+# Attributes were dropped with exit status 0
+
+- **Found by** a tester (a model).
+- **Symptom.** A growing file's copy in a cluster was root's and unprotected. Corrected attributes never reached a sealed copy. A directory of another user did not become write-once.
+  `trusted.` and `security.` attributes were omitted, and `verify` ignored owners, modes and protections.
+- **Cause.** Attributes were set only at the completion, `EPERM` and a seal counted as success, and nothing read them back.
+- **Fix.** A saved copy gets them at once, except the seal. They are read back and compared, and the manifest records those that the copy has, for `verify`.
+  A pass lists the changes again if it finds a new protection, which would otherwise lock out a write that the listing had missed.
+- **Test.** `test_copy_completion.py`.
+- **Cost.** Up to three more calls to the manager for a new file.
