@@ -92,6 +92,30 @@ seamfs_add_rule_test(
   WasPrimary/MissedTruncatesTest.RecordKeepsTheFirstTruncateThatAHolderMissed/0)
 seamfs_add_rule_test(D4.absent scenario_test
                      Format2LostReferenceTest.ScrubOfThreeOtherHoldersDoesNotVerifyAnAbsentBackup)
+seamfs_add_rule_test(D8.read scenario_test
+                     LastIntactCopyTest.SurplusCopyRepairsBytesThatAreCorruptOnAllMembers)
+seamfs_add_rule_test(D8.findings scenario_test
+                     LastIntactCopyTest.SurplusCopyWithMissingBytesStaysAndCanServeThem)
+seamfs_add_rule_test(D4.source scenario_test
+                     LastIntactCopyTest.FindingOutlastsTheReplacementOfItsSource)
+seamfs_add_rule_test(D4.corrupt scenario_test
+                     LastIntactCopyTest.FindingOutlastsTheCorruptionOfItsSource)
+seamfs_add_rule_test(D4.unlocated scenario_test
+                     LastIntactCopyTest.MissingStripeOutlastsAScrubThatCannotSearchItsSet)
+seamfs_add_rule_test(D2.repair scenario_test
+                     LastIntactCopyTest.RepairOfACorruptChunkKeepsTheBytesThatItsSourceLacks)
+seamfs_add_rule_test(D2.corrupt scenario_test
+                     LastIntactCopyTest.ResyncLeavesNoHoleForCorruptBytesThatThePrimaryLacks)
+seamfs_add_rule_test(D3.placeholder scenario_test
+                     LastIntactCopyTest.CorruptBytesDoNotStopTheRebuildOfAnEmptyDisk)
+seamfs_add_rule_test(R7.missing_disk scenario_test
+                     MissingDiskTest.DiskThatReturnsAfterManyRecoveriesStopsTheGroup)
+seamfs_add_rule_test(S6.permitted scenario_test
+                     MissingDiskTest.PermittedRewritesDoNotSupersedeTheDisk)
+seamfs_add_rule_test(S6.conversion scenario_test
+                     MissingDiskTest.ConversionOfInlineBytesDoesNotSupersedeTheDisk)
+seamfs_add_rule_test(S5.rewritten scenario_test
+                     MissingDiskTest.PermittedRewritesDoNotSupersedeTheDisk)
 seamfs_add_rule_test(D5.truncate scenario_test
                      IsAfterCopies/LostChunkResyncTest.TruncateEndsAFindingOfTheResync/1)
 seamfs_add_rule_test(L7.release scenario_test ReportReleaseTest.LinkStaysUntilItsReleasesHaveArrived)

@@ -8,4 +8,4 @@
 - **Test.** `GroupWithDifferingReplicasKeepsItsTargets` and `DrainIsRefusedWhileReplicasDiffer`, which failed without the fix.
   In the tester's script every drain is refused and every replica stays.
 - **Cost.** Until the files are repaired or deleted, those groups do not leave a slow or full disk either.
-- **Limit.** A move that began before the finding completes. A group with a disk that is out still moves.
+- **Limit.** A move that began before the finding completes. A group with a disk that is out still moves. [Neither deletes the copy any more](surplus-copy-was-the-only-intact-one.md).

@@ -17,4 +17,4 @@
   show it.
 - **Its cost.** One more metadata record for each such entry. A disk that lacks only these entries passes for a witness, though any
   copy with them outranks it.
-- **Limit.** In a group that recovered without recording a loss, `accept-loss` releases the old stripes, so a rewrite stays a write.
+- **Limit.** In a group that recovered without recording a loss, `accept-loss` releases the old stripes, so a rewrite stays a write. [Fixed later](rewrite-without-a-recorded-loss.md).

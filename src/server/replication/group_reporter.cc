@@ -22,6 +22,7 @@ void GroupReporter::send_report_if_due(const std::map<GroupId, Replica>& replica
       wire::GroupReport::Commit& commit = *report.add_commits();
       commit.set_group(id);
       encode_version(replica.get_log().get_state().committed_version, commit.mutable_version());
+      primary->fill_verification(commit);
     }
     CopyState state = replica.get_log().get_state();
     state.has_corrupt_chunk = primary != nullptr && primary->is_blocked_by_damage();
@@ -30,6 +31,11 @@ void GroupReporter::send_report_if_due(const std::map<GroupId, Replica>& replica
       wire::GroupReport::Copy& copy = *report.add_copies();
       copy.set_group(id);
       encode_copy_state(state, copy.mutable_state());
+    }
+    if (replica.get_surplus_revision() != 0 && !has_lost_history(view, state)) {
+      wire::GroupReport::SurplusCopy& copy = *report.add_surplus_copies();
+      copy.set_group(id);
+      copy.set_revision(replica.get_surplus_revision());
     }
   }
   context_.send_to_manager(std::move(request));

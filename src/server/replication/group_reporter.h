@@ -7,7 +7,7 @@
 namespace seamfs::replication {
 
 // Tells the manager the commit points of the groups that this target leads (R6), and describes
-// the target's copies of groups that may need the operator.
+// the target's copies of groups that may need the operator or are surplus (D8).
 class GroupReporter {
  public:
   explicit GroupReporter(ReplicationContext& context) : context_(context) {}

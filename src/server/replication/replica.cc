@@ -11,6 +11,11 @@ bool Replica::update_view(const wire::Group& group) {
   if (group.epoch() <= view_.epoch()) return false;
   const bool has_same_primary = group.lease_epoch() == view_.lease_epoch();
   view_ = group;
+  if (is_holder(group, context_.target)) {
+    surplus_revision_ = 0;
+  } else if (surplus_revision_ == 0) {
+    surplus_revision_ = std::max(context_.map.revision, group.epoch());
+  }
   if (has_same_primary) {
     if (primary_replica_) primary_replica_->set_group(group);
     return false;

@@ -18,6 +18,8 @@ class Replica {
   bool update_view(const wire::Group& group);
   [[nodiscard]] const wire::Group& get_view() const { return view_; }
   [[nodiscard]] const GroupLog& get_log() const { return log_; }
+  // Returns the map revision since which this target is known to be no holder, or 0 if it is one.
+  [[nodiscard]] Revision get_surplus_revision() const { return surplus_revision_; }
   void save_commit_point() { log_.save_commit_point(); }
 
   Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
@@ -36,6 +38,7 @@ class Replica {
   ReplicationContext& context_;
   GroupLog log_;
   wire::Group view_;
+  Revision surplus_revision_ = 0;
   std::optional<MemberId> lease_holder_;  // The primary of this lease epoch, once it has attached.
   std::vector<OutstandingLease> old_leases_;
   TimePoint handover_deadline_ = TimePoint::min();  // See has_served_recently().

@@ -140,9 +140,13 @@ class ReplicaTable {
   }
 
   void delete_if_surplus(GroupId group) {
-    const wire::Group& view = replicas_.at(group).get_view();
-    if (is_holder(view, context_.target) || !context_.map.is_fully_replicated(view)) return;
-    if (has_lost_history(view, replicas_.at(group).get_log().get_state())) return;
+    const Replica& replica = replicas_.at(group);
+    const wire::Group& view = replica.get_view();
+    if (is_holder(view, context_.target) || !context_.map.is_fully_replicated(view) ||
+        has_lost_history(view, replica.get_log().get_state()) ||
+        context_.map.groups.at(group).verified_revision() < replica.get_surplus_revision()) {
+      return;
+    }
     SEAMFS_COVER("replication.group_deleted");
     spdlog::info("target={} deletes its copy of group={}", context_.target, group);
     replicas_.erase(group);

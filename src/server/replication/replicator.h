@@ -107,7 +107,7 @@ class Replicator {
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. A client's write must have passed check_space().
   // ENOSPC: a member is full and nothing was changed. Successful callbacks of a group run in order.
-  // `keeps_data_version` has an effect only between an accepted loss and the group's next write.
+  // `keeps_data_version` has an effect only while can_undo_rewrites() is true.
   virtual void submit(Mutation mutation, Callback<void> callback) = 0;
   // Succeeds once every mutation submitted to the group so far is committed.
   virtual void wait_for_commit(GroupId group, Callback<void> callback) = 0;

@@ -53,9 +53,14 @@ std::optional<TargetId> elect_primary(const ClusterMap& map, const wire::Group& 
       return map.groups.contains(id) && map.groups.at(id).primary() == target;
     });
   };
+  // A retained copy may have bytes that only a primary can serve and repair (D6).
+  const auto may_repair = [&](TargetId target) {
+    return is_retained(group, target) && !has_running_primary(map, group);
+  };
   return std::ranges::min(candidates, {}, [&](TargetId target) {
-    return std::tuple(get_primary_penalty(map, target), target != group.targets(0),
-                      !is_assigned(group, target), primary_counts[target], leads_neighbor(target));
+    return std::tuple(get_primary_penalty(map, target), !may_repair(target),
+                      target != group.targets(0), !is_assigned(group, target),
+                      primary_counts[target], leads_neighbor(target));
   });
 }
 

@@ -97,14 +97,20 @@ inline bool is_in_sync(const wire::Group& group, TargetId target) {
   return std::ranges::find(group.in_sync(), target, &wire::Member::target) != group.in_sync().end();
 }
 
+// True if `target` keeps its former copy, because the group is damaged (D8).
+inline bool is_retained(const wire::Group& group, TargetId target) {
+  return std::ranges::count(group.retained_targets(), target) > 0;
+}
+
 // True if `target` holds the group or should.
 inline bool is_holder(const wire::Group& group, TargetId target) {
-  return is_assigned(group, target) || is_in_sync(group, target);
+  return is_assigned(group, target) || is_in_sync(group, target) || is_retained(group, target);
 }
 
 inline std::set<TargetId> list_holders(const wire::Group& group) {
   std::set<TargetId> targets(group.targets().begin(), group.targets().end());
   for (const wire::Member& member : group.in_sync()) targets.insert(member.target());
+  targets.insert(group.retained_targets().begin(), group.retained_targets().end());
   return targets;
 }
 

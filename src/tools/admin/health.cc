@@ -170,14 +170,15 @@ Health assess_health(const wire::ClusterStatus& status) {
   size_t incomplete_group_count = 0;
   for (const auto& [id, group] : map.groups) {
     for (const auto& member : group.in_sync()) ++disks[member.target()].group_count;
+    for (const TargetId target : group.retained_targets()) {
+      if (map.targets.at(target).is_up() && !is_in_sync(group, target)) ++disks[target].group_count;
+    }
     ++(group.lease_epoch() != 0 ? disks[group.primary()].primary_count : inactive_count);
-    const auto is_in_sync = [&group](TargetId target) {
-      return std::ranges::count(group.in_sync(), target, &wire::Member::target) > 0;
-    };
     if (!map.is_fully_replicated(group)) {
       ++health.degraded_group_count;
       if (has_all_replicas(map, group)) ++shared_domain_group_count;
-    } else if (!std::ranges::all_of(group.targets(), is_in_sync)) {
+    } else if (!std::ranges::all_of(group.targets(),
+                                    std::bind_front(is_in_sync, std::cref(group)))) {
       ++health.moving_group_count;
       if (group.in_sync_size() < group.targets_size()) ++incomplete_group_count;
     }

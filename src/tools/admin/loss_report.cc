@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "shared/common/escape.h"
-#include "shared/placement/evidence.h"
+#include "shared/placement/loss_planner.h"
 #include "tools/admin/affected_files.h"
 #include "tools/admin/stripe_report.h"
 #include "tools/command/text_output.h"
@@ -56,6 +56,9 @@ struct Outcomes {
   std::vector<GroupId> complete;
   std::vector<GroupId> incomplete;
   std::vector<GroupId> without_target;
+  // Of `incomplete`, by the target of a conflicting copy.
+  std::map<TargetId, std::vector<GroupId>> restored;
+  std::map<TargetId, std::vector<GroupId>> discarded;
 };
 
 Outcomes classify_groups(const google::protobuf::RepeatedPtrField<wire::WaitingGroup>& groups) {
@@ -65,6 +68,14 @@ Outcomes classify_groups(const google::protobuf::RepeatedPtrField<wire::WaitingG
       outcomes.without_target.push_back(group.group());
     } else {
       (group.is_best_complete() ? outcomes.complete : outcomes.incomplete).push_back(group.group());
+    }
+    for (const Disk& disk : group.disks()) {
+      if (disk.condition() == Disk::CONFLICTING && disk.target() == group.best_target()) {
+        outcomes.restored[disk.target()].push_back(group.group());
+      }
+    }
+    for (const TargetId target : group.discarded_targets()) {
+      outcomes.discarded[target].push_back(group.group());
     }
   }
   return outcomes;
@@ -85,6 +96,17 @@ std::string describe_outcomes(const Outcomes& outcomes) {
         "is kept, and its groups wait for this command again. {}",
         format_groups(outcomes.incomplete), kLossEffect));
   }
+  for (const auto& [target, groups] : outcomes.restored) {
+    sentences.push_back(fmt::format(
+        "Groups {} continue from disk {} of server-{}, and keep the saved data that only it has.",
+        format_groups(groups), get_disk_index(target), get_server_id(target)));
+  }
+  for (const auto& [target, groups] : outcomes.discarded) {
+    sentences.push_back(fmt::format(
+        "Groups {} ERASE the saved data that only disk {} of server-{} has, because another copy "
+        "has later writes. To keep that disk as it is, stop its server first.",
+        format_groups(groups), get_disk_index(target), get_server_id(target)));
+  }
   if (!outcomes.without_target.empty()) {
     sentences.push_back(
         fmt::format("Groups {} keep waiting until one of their servers runs or has been replaced.",
@@ -93,11 +115,29 @@ std::string describe_outcomes(const Outcomes& outcomes) {
   return fmt::format("{}", fmt::join(sentences, " "));
 }
 
+void print_missing_disk_effect(const wire::AcceptLossReply& effect) {
+  if (const auto& groups = effect.rewriting_groups(); !groups.empty()) {
+    fmt::print(
+        "Groups {} let repair rewrite their stripes without a missing disk. Until a client writes "
+        "to such a group, it also keeps the old stripes, so that the disk's saved data survives if "
+        "the disk returns.\n",
+        format_groups({groups.begin(), groups.end()}));
+  }
+  if (const auto& groups = effect.abandoning_groups(); !groups.empty()) {
+    fmt::print(
+        "Groups {} GIVE UP the missing disks with disk_id {:016x}, and delete the stripes to which "
+        "only these may refer. If one of them has saved writes that the others lack, the large "
+        "writes among them are lost even if it returns.\n",
+        format_groups({groups.begin(), groups.end()}), fmt::join(effect.abandoned_disks(), ", "));
+  }
+}
+
 // Returns the exit status.
 int print_effect(const wire::AcceptLossReply& effect) {
   const auto& groups = effect.groups();
   const Outcomes outcomes = classify_groups(groups);
   fmt::print("{}\n", groups.empty() ? "No group waits for a disk." : describe_outcomes(outcomes));
+  print_missing_disk_effect(effect);
   bool is_complete = outcomes.without_target.empty();
   for (const wire::DegradedStripeSet& set : effect.stripe_sets()) {
     fmt::print("{}\n", describe_accepted_loss(set));
@@ -130,10 +170,28 @@ void assess_losses(const wire::ClusterStatus& status, Health& health) {
   }
   std::vector<GroupId> lossy_groups;
   std::vector<GroupId> retaining_groups;
+  std::vector<GroupId> rewriting_groups;
+  std::map<TargetId, std::vector<GroupId>> retained_copies;
   for (const wire::Group& group : status.map().groups()) {
     if (group.has_loss()) lossy_groups.push_back(group.id());
-    const auto is_retaining = [&](const auto& gap) { return retains_stripes(group, gap); };
-    if (std::ranges::any_of(group.gaps(), is_retaining)) retaining_groups.push_back(group.id());
+    for (const wire::HistoryGap& gap : group.gaps()) {
+      if (!retains_stripes(group, gap)) continue;
+      (gap.permits_rewrites() ? rewriting_groups : retaining_groups).push_back(group.id());
+    }
+    for (const TargetId id : group.retained_targets()) retained_copies[id].push_back(group.id());
+  }
+  for (const auto& [target, groups] : retained_copies) {
+    health.notes.push_back(fmt::format(
+        "Disk {} of server-{} keeps its former copy of groups {}, because they have corrupt or "
+        "differing replicas. Do not erase it. The copy is deleted once the affected files are "
+        "repaired, rewritten or deleted, and `seamfs scrub ADMIN_FILE` has found them intact.",
+        get_disk_index(target), get_server_id(target), format_groups(groups)));
+  }
+  if (!rewriting_groups.empty()) {
+    health.notes.push_back(fmt::format(
+        "Groups {} keep their rewritten stripes for a missing disk, until it returns or a client "
+        "writes to them.",
+        format_groups(rewriting_groups)));
   }
   if (!retaining_groups.empty() && !status.map().stripe_sets().empty()) {
     health.notes.push_back(
@@ -153,8 +211,15 @@ Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::p
   SEAMFS_RETURN_IF_ERROR(status);
   wire::AcceptLossReply effect;
   *effect.mutable_groups() = status->waiting_groups();
+  bool is_repair_blocked = false;
   for (const wire::DegradedStripeSet& set : status->degraded_stripe_sets()) {
     if (set.has_loss()) *effect.add_stripe_sets() = set;
+    is_repair_blocked |= set.progress().awaits_absent_disk();
+  }
+  if (effect.groups().empty()) {
+    ClusterMap map;
+    for (const wire::Group& group : status->map().groups()) map.groups[group.id()] = group;
+    give_up_missing_disks(map, is_repair_blocked, effect);
   }
   fmt::print("Dry run: nothing is changed. The command would have this effect.\n");
   Health health;

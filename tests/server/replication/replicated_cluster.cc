@@ -135,6 +135,12 @@ void ReplicatedCluster::handle_manager_request(ServerId sender,
   }
   if (request.has_group_report()) {
     servers_[sender].group_report = request.group_report();
+    const std::vector<wire::Group> changes =
+        surplus_copies_.handle_report(map_, sender, request.group_report(), map_.revision + 1);
+    if (changes.empty()) return;
+    change_map([&](ClusterMap& map) {
+      for (const wire::Group& group : changes) map.groups[group.id()] = group;
+    });
     return;
   }
   const MemberId suspect = decode_member(request.failure_report().suspect());

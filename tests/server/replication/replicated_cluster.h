@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "server/replication/replicator.h"
+#include "shared/placement/surplus_copy_tracker.h"
 #include "simulation/disk/simulated_disk.h"
 #include "simulation/runtime/simulation.h"
 
@@ -86,6 +87,7 @@ class ReplicatedCluster {
 
   const Options options_;
   ClusterMap map_;
+  SurplusCopyTracker surplus_copies_;
   std::deque<Server> servers_;
 };
 

@@ -32,7 +32,7 @@ std::set<std::pair<uint64_t, GroupId>> list_absent_disks(const ClusterMap& map) 
   std::set<std::pair<uint64_t, GroupId>> disks;
   for (const auto& [id, group] : map.groups) {
     for (const wire::HistoryGap& gap : group.gaps()) {
-      for (const uint64_t disk_id : gap.absent_disks()) disks.emplace(disk_id, id);
+      for (const uint64_t disk_id : list_missing_disks(gap)) disks.emplace(disk_id, id);
     }
   }
   return disks;
@@ -45,16 +45,14 @@ void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) 
   // Only a new primary needs the commit point, so it is published with the group's next change.
   for (const wire::GroupReport::Commit& commit : report.commits()) {
     const auto group = groups.find(commit.group());
-    if (group == groups.end() || group->second.primary() != sender ||
-        report.revision() < group->second.lease_epoch()) {
-      continue;
-    }
+    if (group == groups.end() || !is_report_of_primary(group->second, sender, report)) continue;
     const bool blocked_rewrites = may_supersede_absent_disk(group->second);
-    if (!raise_committed_version(group->second, decode_version(commit.version()))) continue;
-    unsaved_groups_.insert(commit.group());
-    // The repair of stripes may be waiting for this write (S6).
-    if (blocked_rewrites && !may_supersede_absent_disk(group->second) &&
-        SEAMFS_RULE("S6.first_write")) {
+    const Version version = decode_version(commit.version());
+    if (raise_committed_version(group->second, version)) unsaved_groups_.insert(commit.group());
+    // The repair or the collection of stripes may be waiting for this write (S6).
+    if (end_rewrite_permissions(group->second, version) ||
+        (blocked_rewrites && !may_supersede_absent_disk(group->second) &&
+         SEAMFS_RULE("S6.first_write"))) {
       save_group(group->second);
     }
   }
@@ -74,6 +72,10 @@ void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) 
     save_group(group);
   }
   record_present_disk(sender, report);
+  for (const wire::Group& group :
+       surplus_copies_.handle_report(state_.map, sender, report, state_.get_next_revision())) {
+    save_group(group);
+  }
 }
 
 void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& report) {
@@ -82,21 +84,16 @@ void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& re
     return;
   }
   const uint64_t disk_id = target->second.disk_id();
-  const auto names_disk = [disk_id](const wire::HistoryGap& gap) {
-    return std::ranges::count(gap.absent_disks(), disk_id) > 0;
-  };
   if (std::exchange(absent_disks_revision_, state_.head.revision()) != state_.head.revision()) {
     absent_disks_ = list_absent_disks(state_.map);
   }
   std::vector<wire::Group> changes;
   for (auto entry = absent_disks_.lower_bound({disk_id, 0});
        entry != absent_disks_.end() && entry->first == disk_id; ++entry) {
-    const wire::Group& group = state_.map.groups.at(entry->second);
+    wire::Group group = state_.map.groups.at(entry->second);
     // A sender that knows a gap reports any commit that it has inside it.
     if (group.has_conflict() || report.revision() < group.epoch()) continue;
-    if (std::ranges::any_of(group.gaps(), names_disk)) {
-      remove_absent_disks(changes.emplace_back(group), disk_id);
-    }
+    if (remove_missing_disk(group, disk_id)) changes.push_back(std::move(group));
   }
   for (const wire::Group& group : changes) save_group(group);
 }
@@ -120,13 +117,12 @@ Result<wire::AcceptLossReply> LossTable::accept_loss(bool is_repair_blocked) {
                                         state_.head.last_session(), state_.get_next_revision()));
   }
   // The command also lets collection continue, but not in the call that restarts groups.
-  for (GroupId id = 0; reply.groups().empty() && id < map.groups.size(); ++id) {
-    wire::Group group = map.groups.at(id);
-    // After an accepted loss it would permit only rewrites, which outrank a returning disk (S6).
-    const bool blocks_collection = std::ranges::any_of(
-        group.gaps(), [&](const auto& gap) { return retains_stripes(group, gap); });
-    if (!blocks_collection && !is_repair_blocked && may_supersede_absent_disk(group)) continue;
-    if (remove_absent_disks(group, std::nullopt)) save_group(group);
+  if (reply.groups().empty()) {
+    for (wire::Group& group : give_up_missing_disks(map, is_repair_blocked, reply)) {
+      // A coordinator rewrites nothing until the primary has this epoch too.
+      group.set_epoch(state_.get_next_revision());
+      save_group(group);
+    }
   }
   for (const wire::Group& group : changes) {
     SEAMFS_COVER("manager.loss_accepted");

@@ -5,11 +5,12 @@
 
 #include "manager/service/control_state.h"
 #include "shared/placement/evidence.h"
+#include "shared/placement/surplus_copy_tracker.h"
 
 namespace seamfs {
 
-// What the manager knows about the groups' histories: commit points (R6), conflicting copies (R7)
-// and accepted losses (R8).
+// What the manager knows about the groups' histories: commit points (R6), conflicting copies (R7),
+// accepted losses (R8) and surplus copies (D8).
 class LossTable {
  public:
   explicit LossTable(ControlState& state) : state_(state) {}
@@ -39,6 +40,7 @@ class LossTable {
 
   ControlState& state_;
   std::map<TargetId, Report> reports_;
+  SurplusCopyTracker surplus_copies_;
   std::set<GroupId> unsaved_groups_;  // Their commit point in the map is ahead of the stored one.
   TimePoint next_save_time_;
   std::set<std::pair<uint64_t, GroupId>> absent_disks_;  // Those that the groups' gaps name.

@@ -22,7 +22,10 @@ bool may_be_in_loss(const ClusterMap& map, const FileLayout& layout, uint64_t of
 // True if a missing disk may have committed a reference that the group's present history lacks.
 bool may_be_in_gap(const wire::Group& group, Revision stripe_revision) {
   return std::ranges::any_of(group.gaps(), [&](const wire::HistoryGap& gap) {
-    return retains_stripes(group, gap) && gap.data_version().epoch() <= stripe_revision &&
+    // The disk also lacks the rewrites of older stripes.
+    const bool may_be_rewritten = gap.permits_rewrites() && SEAMFS_RULE("S5.rewritten");
+    return retains_stripes(group, gap) &&
+           (gap.data_version().epoch() <= stripe_revision || may_be_rewritten) &&
            stripe_revision < gap.lease_epoch() && SEAMFS_RULE("S5.gap");
   });
 }

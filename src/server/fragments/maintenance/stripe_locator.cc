@@ -40,10 +40,13 @@ void StripeLocator::send_get(TargetId target, const StripeAddress& address,
 
 void StripeLocator::search_members(const StripeAddress& address, Callback<void> callback) {
   const auto set = map_.stripe_sets.find(address.set);
-  if (set == map_.stripe_sets.end() || set->second.members().empty() ||
-      may_regain_fragments(map_, set->second) ||
+  if (set != map_.stripe_sets.end() &&
       std::ranges::any_of(set->second.accepted_loss().files(),
                           [&](const auto& file) { return file.inode() == address.inode; })) {
+    return callback({});
+  }
+  if (set == map_.stripe_sets.end() || set->second.members().empty() ||
+      may_regain_fragments(map_, set->second)) {
     return callback(
         make_error(EAGAIN, "set={} cannot be searched for inode={}", address.set, address.inode));
   }

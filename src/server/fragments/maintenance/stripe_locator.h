@@ -12,9 +12,9 @@ class StripeLocator {
       : map_(map), client_(runtime, network, map) {}
 
   void handle_map_change() { client_.handle_map_change(); }
-  // Reads no bytes. ENOENT: every member has denied having a fragment, no absent disk can explain
-  // that, and no loss of the file is accepted. Other errors leave it undecided. `callback` runs
-  // after this call has returned.
+  // Reads no bytes. Succeeds if a fragment exists, or a loss of the file is accepted. ENOENT: every
+  // member has denied having a fragment, and no absent disk can explain that. Other errors leave it
+  // undecided. `callback` runs after this call has returned.
   void locate_stripe(InodeId inode, const StripeReference& reference, Callback<void> callback);
 
  private:

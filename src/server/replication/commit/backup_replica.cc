@@ -316,7 +316,8 @@ Status BackupReplica::send_chunk(const wire::MergeRequest& request) {
   const auto chunk = decode_chunk(route_.group, request.chunk());
   SEAMFS_RETURN_IF_ERROR(chunk);
   context_.store.read_intact_parts(
-      *chunk, scope_.bind([this, request_id = request.request_id()](const Result<ChunkData>& data) {
+      *chunk, scope_.bind([this, request_id = request.request_id()](Result<ChunkData> data) {
+        if (SEAMFS_RULE("D4.corrupt")) add_placeholders(*data);  // Corrupt bytes are no hole.
         context_.channels.add_message(route_, *data).set_merge_reply(request_id);
       }));
   return {};
@@ -354,19 +355,26 @@ Status BackupReplica::apply_copy(const wire::ChunkCopy& copy, MessagePayload pay
   }
   Version version = decode_version(copy.version());
   FindingList findings;
+  const std::set<DiskId> own_disk{context_.map.targets.at(context_.target).disk_id()};
+  for (size_t index = 0; index < payload.extents.size(); ++index) {
+    if (payload.versions[index] != kPlaceholderVersion) continue;
+    findings.add_missing_bytes(chunk->inode, payload.extents[index].get_range(), own_disk);
+  }
   if (local && !kept_bytes.empty()) {
     SEAMFS_COVER("replication.resync_kept_chunk");
     spdlog::error("inode={} chunk={} differs between replicas: the primary lacks {}", chunk->inode,
                   chunk->index, payload.extents.empty() ? "it" : "bytes of it");
     for (const ExtentVersion& kept : kept_bytes) {
-      findings.add_range(wire::Finding::MISSING_BYTES, chunk->inode, kept.range);
+      findings.add_missing_bytes(chunk->inode, kept.range, own_disk);
     }
-    log_.get_findings().add_findings(findings.encode());
-    log_.save_commit_point();
     inodes_with_kept_chunks_.insert(chunk->inode);
     kept_chunks_.insert(*chunk);
     payload = add_kept_bytes(payload, *local, kept_bytes);
     if (version == Version{}) version = kIncompleteVersion;
+  }
+  if (findings != FindingList()) {
+    log_.get_findings().add_findings(findings.encode());
+    log_.save_commit_point();
   }
   log_.apply_unordered(make_chunk_replacement(*chunk, version, std::move(payload)),
                        [&channels = context_.channels, route = route_, findings] {

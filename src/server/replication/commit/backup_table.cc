@@ -78,7 +78,10 @@ void BackupTable::synchronize_backups() {
 void BackupTable::synchronize_backup(BackupState& backup) {
   const bool is_returning = !state_.tracker.get_required().contains(backup.member) &&
                             backup.copy.version < state_.tracker.get_replicated_version();
-  if (backup.is_exact && state_.log.has_tail_from(backup.copy.version)) {
+  // A retained copy may lack bytes itself. Without a resync, it would keep that finding alive (D8).
+  const bool is_retained_only = is_retained(state_.group, backup.member.target) &&
+                                !is_in_sync(state_.group, backup.member.target);
+  if (backup.is_exact && !is_retained_only && state_.log.has_tail_from(backup.copy.version)) {
     if (SEAMFS_RULE("D5.tail")) {
       state_.log.erase_truncated_findings(backup.copy.version, backup.findings);
     }

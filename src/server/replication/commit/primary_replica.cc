@@ -117,6 +117,13 @@ void PrimaryReplica::add_scrub_report(wire::TargetReport& report) const {
   }
 }
 
+void PrimaryReplica::fill_verification(wire::GroupReport::Commit& report) const {
+  report.set_verified_revision(verifier_.get_verified_revision());
+  report.set_is_damaged(
+      verifier_.has_unrepaired_chunk() ||
+      (get_findings().has_differing_file(context_.map) && SEAMFS_RULE("D8.findings")));
+}
+
 bool PrimaryReplica::accepts_moves() const {
   return context_.store.get_space().is_above(TargetSpace::Limit::kMoves) &&
          !backups_.has_stream_with(&BackupState::refuses_moves);
@@ -133,10 +140,11 @@ void PrimaryReplica::submit(Mutation mutation, Callback<void> callback) {
   }
   mutation.version = {state_.group.lease_epoch(), state_.log.get_version().sequence + 1};
   mutation.sets_group_version = true;
-  // A returned disk may undo a rewrite only if an accepted loss retains the old stripe (S5).
-  mutation.keeps_data_version &=
-      state_.log.get_state().data_version.epoch < state_.group.loss().revision() &&
-      SEAMFS_RULE("S6.data_version") && SEAMFS_RULE("S6.accepted_loss");
+  // Unlike `state_.group`, the map also has the changes of gaps within an epoch.
+  mutation.keeps_data_version = mutation.keeps_data_version &&
+                                can_undo_rewrites(context_.map.groups.at(mutation.group),
+                                                  state_.log.get_state().data_version) &&
+                                SEAMFS_RULE("S6.data_version") && SEAMFS_RULE("S6.accepted_loss");
   if (mutation.kind == Mutation::Kind::kTruncate) record_truncate(mutation);
   scrubber_.record_mutation(mutation);
   commit_queue_.add_waiter(mutation.version, count_inline_bytes(mutation.extents),

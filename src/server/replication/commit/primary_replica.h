@@ -6,6 +6,7 @@
 #include "server/replication/commit/commit_timer.h"
 #include "server/replication/commit/group_recovery.h"
 #include "server/replication/commit/space_credits.h"
+#include "server/replication/repair/copy_verifier.h"
 #include "server/replication/repair/damage_handler.h"
 #include "server/replication/repair/file_probe.h"
 #include "server/replication/repair/group_scrubber.h"
@@ -31,8 +32,11 @@ class PrimaryReplica {
   void add_pending_delay() const { commit_timer_.add_pending_delay(context_.runtime.get_time()); }
   void start_scrub() { scrubber_.start_scrub(); }
   void resume_scrub() {
-    if (is_serving()) scrubber_.resume_scrub();
+    if (!is_serving()) return;
+    scrubber_.resume_scrub();
+    verifier_.start_if_requested();
   }
+  void fill_verification(wire::GroupReport::Commit& report) const;
   void add_scrub_report(wire::TargetReport& report) const;
   void detach_backup(TargetId target) { backups_.detach_backup(target); }
   Status handle_reply(TargetId target, const Route& route, const wire::GroupMessage& reply,
@@ -87,6 +91,7 @@ class PrimaryReplica {
   CommitTimer commit_timer_{context_.self, state_.tracker, context_.monitor.get_delays()};
   GroupScrubber scrubber_{state_, backups_, [this] { return is_serving(); },
                           std::bind_front(&PrimaryReplica::submit_repair, this)};
+  CopyVerifier verifier_{context_, state_.group.id()};
   TimePoint last_serving_time_ = TimePoint::min();
   Version truncate_version_;  // Of the last truncate.
   Version shared_version_;    // Every holder has applied the mutations up to it.

@@ -24,6 +24,7 @@ ChunkMerger::ChunkMerger(PrimaryState& state, const BackupTable& backups, ChunkI
     awaited_targets_.insert(target);
   }
   state.context.store.read_intact_parts(chunk, scope_.bind([this](Result<ChunkData> data) {
+    add_placeholders(*data);
     add_copy(state_.context.target, make_payload(*std::move(data)));
   }));
 }
@@ -49,8 +50,10 @@ void ChunkMerger::add_copy(TargetId target, MessagePayload copy) {
   copies_[target] = std::move(copy);
   awaited_targets_.erase(target);
   if (!awaited_targets_.empty()) return;
-  for (const ByteRange range : find_differing_ranges().list_ranges()) {
-    state_.log.get_findings().add_range(wire::Finding::MISSING_BYTES, chunk_.inode, range);
+  const RangeSet differing_ranges = find_differing_ranges();
+  const std::set<DiskId> source_disks = find_source_disks(differing_ranges);
+  for (const ByteRange range : differing_ranges.list_ranges()) {
+    state_.log.get_findings().add_missing_bytes(chunk_.inode, range, source_disks);
   }
   Store& store = state_.context.store;
   store.load_index(
@@ -78,6 +81,28 @@ RangeSet ChunkMerger::find_differing_ranges() const {
   for (const ByteRange gap : absent_ranges.list_gaps(chunk_.get_range())) written_ranges.erase(gap);
   for (const ByteRange range : changed_ranges_.list_ranges()) written_ranges.erase(range);
   return written_ranges;
+}
+
+// Prefers the primary's disk, from which every new replica gets its bytes.
+std::set<DiskId> ChunkMerger::find_source_disks(RangeSet ranges) const {
+  std::set<DiskId> disks;
+  const auto take_ranges = [&](TargetId target, bool takes_placeholders) {
+    const MessagePayload& copy = copies_.at(target);
+    for (size_t index = 0; index < copy.extents.size(); ++index) {
+      const ByteRange range = copy.extents[index].get_range();
+      if (!ranges.overlaps(range) ||
+          (copy.versions[index] == kPlaceholderVersion && !takes_placeholders)) {
+        continue;
+      }
+      ranges.erase(range);
+      disks.insert(state_.context.map.targets.at(target).disk_id());
+    }
+  };
+  for (const bool takes_placeholders : {false, true}) {
+    take_ranges(state_.context.target, takes_placeholders);
+    for (const auto& [target, copy] : copies_) take_ranges(target, takes_placeholders);
+  }
+  return disks;
 }
 
 MessagePayload ChunkMerger::select_current_extents() const {
@@ -113,6 +138,7 @@ void ChunkMerger::submit_write() {
                    chunk_.index);
       for (const Extent& extent : extents) outcome.differing_ranges.erase(extent.get_range());
     }
+    outcome.source_disks = find_source_disks(outcome.differing_ranges);
     std::exchange(on_finished_, nullptr)(outcome);
   };
   // A primary that has lost the file's state has skipped its truncations.

@@ -17,8 +17,9 @@ class ChunkMerger {
  public:
   struct Outcome {
     bool has_written = false;
-    bool is_unchanged = false;  // No mutation has changed the chunk meanwhile.
-    RangeSet differing_ranges;  // These still differ, or are unverified.
+    bool is_unchanged = false;      // No mutation has changed the chunk meanwhile.
+    RangeSet differing_ranges;      // These still differ, or are unverified.
+    std::set<DiskId> source_disks;  // Together they have all bytes of `differing_ranges`.
   };
   // As PrimaryReplica::submit(), but fails unless the group serves.
   using Submitter = std::function<void(Mutation, Callback<void>)>;
@@ -34,6 +35,7 @@ class ChunkMerger {
  private:
   void add_copy(TargetId target, MessagePayload copy);
   [[nodiscard]] RangeSet find_differing_ranges() const;
+  [[nodiscard]] std::set<DiskId> find_source_disks(RangeSet ranges) const;
   [[nodiscard]] MessagePayload select_current_extents() const;
   void submit_write();
 

@@ -19,6 +19,12 @@ constexpr Duration kRetryDelay = 250ms;
 constexpr size_t kMaxExtentVersionCount = 65536;  // Of one reply, whose header is limited.
 constexpr size_t kMaxUnrepairedFileCount = 256;
 
+void set_payload(ChunkData& chunk, MessagePayload payload) {
+  chunk.extents = std::move(payload.extents);
+  chunk.writers = std::move(payload.writers);
+  chunk.versions = std::move(payload.versions);
+}
+
 // Puts `written` into `chunk`, and drops its bytes from `end` on.
 void overwrite_bytes(ChunkData& chunk, const MessagePayload& written, uint64_t end = UINT64_MAX) {
   ChunkBuilder builder;
@@ -32,10 +38,7 @@ void overwrite_bytes(ChunkData& chunk, const MessagePayload& written, uint64_t e
   for (size_t index = 0; index < chunk.extents.size(); ++index) {
     builder.add_extent(chunk.extents[index], chunk.writers[index], chunk.versions[index]);
   }
-  MessagePayload result = builder.build_payload();
-  chunk.extents = std::move(result.extents);
-  chunk.writers = std::move(result.writers);
-  chunk.versions = std::move(result.versions);
+  set_payload(chunk, builder.build_payload());
 }
 
 // Returns the end of the last written byte, or 0.
@@ -95,7 +98,47 @@ void copy_shared_bytes(ChunkData& chunk, const ChunkData& source, Version shared
   overwrite_bytes(chunk, shared);
 }
 
+// They must not replace the corrupt bytes of another copy, which are current and may become
+// readable again.
+void exclude_unverified_bytes(ChunkData& chunk) {
+  MessagePayload others;
+  for (size_t index = 0; index < chunk.extents.size(); ++index) {
+    if (is_unverified(chunk.versions[index])) {
+      chunk.corrupt_ranges.insert(chunk.extents[index].get_range());
+    } else {
+      others.extents.push_back(std::move(chunk.extents[index]));
+      others.writers.push_back(chunk.writers[index]);
+      others.versions.push_back(chunk.versions[index]);
+    }
+  }
+  set_payload(chunk, std::move(others));
+}
+
+// Replicas that differ can have one version. The local bytes that `copy` lacks count as corrupt in
+// it, so that it cannot replace them by a hole.
+void mark_lacking_bytes(ChunkData& copy, const std::vector<WrittenRange>& local_ranges) {
+  RangeSet ranges;
+  for (const WrittenRange& written : local_ranges) ranges.insert(written.range);
+  for (const Extent& extent : copy.extents) ranges.erase(extent.get_range());
+  for (const ByteRange range : ranges.list_ranges()) copy.corrupt_ranges.insert(range);
+}
+
 }  // namespace
+
+ExtentList make_placeholders(ByteRange range) {
+  return copy_to_extents(range.begin, std::vector<std::byte>(range.size()));
+}
+
+void add_placeholders(ChunkData& chunk) {
+  if (chunk.corrupt_ranges.empty()) return;
+  MessagePayload placeholders;
+  for (const ByteRange range : chunk.corrupt_ranges.list_ranges()) {
+    std::ranges::move(make_placeholders(range), std::back_inserter(placeholders.extents));
+  }
+  placeholders.writers.resize(placeholders.extents.size());
+  placeholders.versions.resize(placeholders.extents.size(), kPlaceholderVersion);
+  overwrite_bytes(chunk, placeholders);
+}
 
 ChunkRepairer::ChunkRepairer(Runtime& runtime, Store& store, const ClusterMap& map,
                              GroupChannels& channels, const PeerMonitor& monitor,
@@ -233,6 +276,7 @@ Status ChunkRepairer::handle_fetch(const Route& route, const wire::GroupMessage&
   store_.read_intact_parts(
       *chunk, [this, route, accepts_corruption = request.accepts_corrupt_ranges(),
                known_commit = get_known_commit_(route.group, kMaxVersion)](Result<ChunkData> data) {
+        exclude_unverified_bytes(*data);
         if (!is_issued_by_primary(data->version) ||
             (!accepts_corruption && !data->corrupt_ranges.empty())) {
           data = ChunkData{};
@@ -280,9 +324,12 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
   const auto found = running_.find(chunk);
   if (found == running_.end() || found->second.attempt_count != attempt_count) return;
   Repair& repair = found->second;
-  const auto query_version = [this, chunk] { std::ignore = store_.get_chunk_version(chunk); };
-  if (!store_.can_query(query_version)) {
-    return store_.load_index(query_version, [=, this, copy = std::move(copy)]() mutable {
+  const auto query_rows = [this, chunk] {
+    std::ignore = store_.get_chunk_version(chunk);
+    store_.prefetch_chunk(chunk, kWholeFile);
+  };
+  if (!store_.can_query(query_rows)) {
+    return store_.load_index(query_rows, [=, this, copy = std::move(copy)]() mutable {
       accept_copy(chunk, attempt_count, std::move(copy), is_local);
     });
   }
@@ -295,6 +342,9 @@ void ChunkRepairer::accept_copy(ChunkId chunk, int attempt_count, ChunkData copy
   const bool is_adopted = version > local_version && can_adopt_version_(chunk.group, version);
   const bool is_usable = get_data_end(copy) > 0 && is_issued_by_primary(version) &&
                          (version == local_version || is_adopted);
+  if (version == local_version && !is_local && SEAMFS_RULE("D2.repair")) {
+    mark_lacking_bytes(copy, store_.list_written_ranges(chunk, kWholeFile, SIZE_MAX));
+  }
   if (is_usable && !copy.corrupt_ranges.empty() && version == repair.intact_parts.version) {
     SEAMFS_COVER("replication.repair_merged_copies");
     overwrite_bytes(copy, make_payload(repair.intact_parts));

@@ -14,7 +14,15 @@ namespace seamfs::replication {
 inline constexpr Version kIncompleteVersion{0, 1};
 // Format 3 also gave (0, 2) to such chunks.
 constexpr bool is_issued_by_primary(Version version) { return version > Version{0, 2}; }
+// The version of the zeros that a resync stores for corrupt bytes which no holder can supply. They
+// are never served, and the intact bytes replace them if a disk returns.
+inline constexpr Version kPlaceholderVersion = mark_as_unverified(kIncompleteVersion);
 inline constexpr Version kMaxVersion{UINT64_MAX, UINT64_MAX};
+
+// Returns zeros for `range`, which is in one chunk.
+ExtentList make_placeholders(ByteRange range);
+// Replaces the `corrupt_ranges` of `chunk` by extents with kPlaceholderVersion.
+void add_placeholders(ChunkData& chunk);
 
 // Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its
 // content, so any holder will do, whatever its role, and the intact parts of several add up.

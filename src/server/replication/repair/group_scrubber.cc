@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/replication/resync/chunk_digests.h"
 #include "shared/common/callbacks.h"
 #include "shared/common/test_hooks.h"
 
@@ -56,7 +55,10 @@ bool GroupScrubber::is_scrub_due() const {
     return entry.second.state == BackupState::State::kStreaming;
   };
   const auto& backups = backups_.get_backups();
-  return (!scrub.has_compared_all_replicas() || state_.log.get_findings().can_list_more_files()) &&
+  const FindingList& findings = state_.log.get_findings();
+  return (!scrub.has_compared_all_replicas() ||
+          (findings.can_list_more_files() &&
+           !findings.has_source_outside(0, list_streaming_disks()))) &&
          !is_scrubbing() && std::ssize(backups) + 1 >= kReplicaCount &&
          std::ranges::all_of(backups, is_streaming) && !has_absent_holder();
 }
@@ -68,6 +70,25 @@ bool GroupScrubber::has_absent_holder() const {
   });
 }
 
+std::set<DiskId> GroupScrubber::list_streaming_disks() const {
+  std::set<DiskId> disks{context_.map.targets.at(context_.target).disk_id()};
+  for (const auto& [target, backup] : backups_.get_backups()) {
+    if (backup.state != BackupState::State::kStreaming) continue;
+    disks.insert(context_.map.targets.at(target).disk_id());
+  }
+  return disks;
+}
+
+// Any holder that is down may have the bytes of a finding from 0.4.0, and may be replaced soon.
+void GroupScrubber::record_absent_sources() {
+  std::set<DiskId> disks;
+  for (const TargetId id : list_holders(state_.group)) {
+    const wire::Target& target = context_.map.targets.at(id);
+    if (!target.is_up()) disks.insert(target.disk_id());
+  }
+  state_.log.get_findings().fill_unknown_sources(disks);
+}
+
 void GroupScrubber::record_mutation(const Mutation& mutation) {
   if (mutation.kind == Mutation::Kind::kTruncate) {
     truncate_version_ = mutation.version;
@@ -77,6 +98,7 @@ void GroupScrubber::record_mutation(const Mutation& mutation) {
 }
 
 void GroupScrubber::resume_scrub() {
+  if (state_.log.get_findings().has_differing_file(context_.map)) record_absent_sources();
   if (is_scrub_due()) start_scrub();
   // Each new stream may bring the bytes that are missing.
   for (const auto& [target, backup] : backups_.get_backups()) {
@@ -148,9 +170,9 @@ Status GroupScrubber::handle_copy(TargetId target, uint64_t request_id, MessageP
 void GroupScrubber::load_local_page() {
   timer_.cancel();
   auto read_page = [this] {
-    step_->references.clear();
+    step_->local_chunks.clear();
     step_->local_page = read_digest_page(context_.store, context_.map, state_.group.id(),
-                                         step_->begin, &step_->references);
+                                         step_->begin, &step_->local_chunks);
   };
   context_.store.load_index(step_->scope.bind(read_page),
                             step_->scope.bind([this] { compare_pages(); }));
@@ -192,7 +214,8 @@ void GroupScrubber::merge_next_chunk() {
     const std::string description =
         fmt::format("differs between replicas or has unverified bytes: {}", difference);
     for (const ByteRange range : outcome.differing_ranges.list_ranges()) {
-      add_finding(wire::Finding::MISSING_BYTES, chunk.inode, range, description);
+      add_finding(wire::Finding::MISSING_BYTES, chunk.inode, range, description,
+                  outcome.source_disks);
     }
     if (outcome.differing_ranges.empty() && !outcome.has_written && !difference.empty() &&
         outcome.is_unchanged) {
@@ -208,10 +231,11 @@ void GroupScrubber::check_references() {
   std::vector<std::pair<ListingKey, StripeReference>> references;
   absl::flat_hash_set<StripeId> stripes;
   if (located_stripes_.size() > kMaxLocatedCount) located_stripes_.clear();
-  for (const auto& [key, data] : step_->references) {
+  for (const auto& [key, chunk] : step_->local_chunks) {
     // The operator has accepted that this copy may refer to stripes that were collected later.
     if (key >= step_->end || context_.map.get_lost_end(state_.group.id(), key.inode) > 0) continue;
-    for (const Extent& extent : data.extents) {
+    if (!chunk.references) continue;
+    for (const Extent& extent : *chunk.references) {
       const StripeId stripe = extent.reference.stripe;
       if (!located_stripes_.contains(stripe) && stripes.insert(stripe).second) {
         references.emplace_back(key, extent.reference);
@@ -224,7 +248,7 @@ void GroupScrubber::check_references() {
         key.inode, reference,
         step_->scope.bind([this, key, stripe = reference.stripe,
                            callback = std::move(callback)](const Status& status) mutable {
-          if (status) located_stripes_.insert(stripe);
+          (status ? located_stripes_ : step_->unlocated_stripes).insert(stripe);
           if (status || status.error().code != ENOENT) return callback({});
           confirm_missing_stripe(key, stripe, std::move(callback));
         }));
@@ -253,17 +277,61 @@ void GroupScrubber::confirm_missing_stripe(ListingKey key, StripeId stripe,
 }
 
 void GroupScrubber::add_finding(FindingList::Kind kind, InodeId inode, ByteRange range,
-                                const std::string& description) {
+                                const std::string& description,
+                                const std::set<DiskId>& source_disks) {
   if (context_.map.is_deleted(inode)) return;
   SEAMFS_COVER("scrub.inconsistent_chunk");
   spdlog::error("inode={} chunk={} {}", inode, get_chunk_index(range.begin), description);
-  step_->findings.add_range(kind, inode, range);
+  if (kind == wire::Finding::MISSING_BYTES) {
+    step_->findings.add_missing_bytes(inode, range, source_disks);
+  } else {
+    step_->findings.add_range(kind, inode, range);
+  }
+}
+
+void GroupScrubber::keep_unchecked_stripe_findings() {
+  const auto is_unlocated = [this](const Extent& extent) {
+    return step_->unlocated_stripes.contains(extent.reference.stripe);
+  };
+  for (const auto& [key, chunk] : step_->local_chunks) {
+    const ByteRange range = get_chunk_range(key.position - 1);
+    if (key < step_->end &&
+        state_.log.get_findings().overlaps(wire::Finding::MISSING_STRIPE, key.inode, range) &&
+        (!chunk.references || std::ranges::any_of(*chunk.references, is_unlocated)) &&
+        !context_.map.is_deleted(key.inode) && SEAMFS_RULE("D4.unlocated")) {
+      step_->findings.add_range(wire::Finding::MISSING_STRIPE, key.inode, range);
+    }
+  }
+}
+
+// Without the disk on which missing bytes were found, equal holes prove nothing. Only the bytes
+// that the primary has by now end that finding. `step.findings` has those that a backup still
+// lacks.
+void GroupScrubber::erase_checked_findings(const Step& step, InodeId inode,
+                                           bool has_absent_source) {
+  FindingList& findings = state_.log.get_findings();
+  const ByteRange range{get_file_offset(step.begin, inode), get_file_offset(step.end, inode)};
+  if (!has_absent_source) return findings.erase_range(inode, range);
+  findings.erase_range(wire::Finding::OTHER_DIFFERENCE, inode, range);
+  findings.erase_range(wire::Finding::MISSING_STRIPE, inode, range);
+  for (auto chunk = step.local_chunks.lower_bound({inode, 0});
+       chunk != step.local_chunks.end() && chunk->first.inode == inode; ++chunk) {
+    for (const WrittenRange& written : chunk->second.written_ranges) {
+      if (is_unverified(written.version)) continue;
+      findings.erase_range(wire::Finding::MISSING_BYTES, inode, written.range.intersect(range));
+    }
+  }
 }
 
 void GroupScrubber::finish_step() {
+  keep_unchecked_stripe_findings();
   const std::unique_ptr<Step> step = std::move(step_);
   FindingList& findings = state_.log.get_findings();
   const bool lacks_holder = std::ssize(step->pages) + 1 < kReplicaCount || has_absent_holder();
+  std::set<DiskId> compared_disks{context_.map.targets.at(context_.target).disk_id()};
+  for (const auto& [target, page] : step->pages) {
+    compared_disks.insert(context_.map.targets.at(target).disk_id());
+  }
   for (const InodeId inode : findings.list_inodes()) {
     const bool has_uncompared_copy =
         lacks_holder || std::ranges::any_of(backups_.get_backups(), [&](const auto& entry) {
@@ -272,13 +340,14 @@ void GroupScrubber::finish_step() {
     if (context_.map.is_deleted(inode)) {
       findings.erase_range(inode, kWholeFile);
     } else if (!has_uncompared_copy) {
-      findings.erase_range(
-          inode, {get_file_offset(step->begin, inode), get_file_offset(step->end, inode)});
+      erase_checked_findings(*step, inode, findings.has_source_outside(inode, compared_disks));
     }
   }
   const bool has_skipped_replica =
       lacks_holder || step->pages.size() < backups_.get_backups().size();
-  if (!has_skipped_replica) {
+  if (findings.has_source_outside(0, compared_disks)) {
+    findings.list_unlisted_files(context_.map);
+  } else if (!has_skipped_replica) {
     const InodeId end_inode = get_next_unscanned_inode(step->end);
     findings.erase_unlisted_files({get_next_unscanned_inode(step->begin), end_inode},
                                   get_file_offset(step->end, end_inode - 1));

@@ -9,6 +9,7 @@
 
 #include "server/replication/commit/backup_table.h"
 #include "server/replication/repair/chunk_merger.h"
+#include "server/replication/resync/chunk_digests.h"
 #include "shared/common/callback_scope.h"
 
 namespace seamfs::replication {
@@ -44,7 +45,8 @@ class GroupScrubber {
     std::set<TargetId> awaited_targets;
     std::map<TargetId, wire::DigestPage> pages;
     wire::DigestPage local_page;
-    std::map<ListingKey, ChunkData> references;
+    std::map<ListingKey, IndexedBytes> local_chunks;
+    absl::flat_hash_set<StripeId> unlocated_stripes;  // Missing or undecided.
     // The chunks that are still to be merged, and how each differs, if it does.
     std::map<ListingKey, std::string> unmerged_chunks;
     std::optional<ChunkMerger> merger;
@@ -55,6 +57,9 @@ class GroupScrubber {
   [[nodiscard]] bool is_scrub_due() const;
   // True if a holder that is not out is not attached. Three other copies may be present.
   [[nodiscard]] bool has_absent_holder() const;
+  // Returns the disks of the primary and of the streaming backups.
+  [[nodiscard]] std::set<DiskId> list_streaming_disks() const;
+  void record_absent_sources();
   void move_cursor(ListingKey cursor);
   void send_state(const BackupState& backup);
   void schedule_step(Duration delay);
@@ -65,7 +70,9 @@ class GroupScrubber {
   void check_references();
   void confirm_missing_stripe(ListingKey key, StripeId stripe, Callback<void> callback);
   void add_finding(FindingList::Kind kind, InodeId inode, ByteRange range,
-                   const std::string& description);
+                   const std::string& description, const std::set<DiskId>& source_disks = {});
+  void keep_unchecked_stripe_findings();
+  void erase_checked_findings(const Step& step, InodeId inode, bool has_absent_source);
   void finish_step();
 
   PrimaryState& state_;

@@ -33,7 +33,7 @@ uint64_t compute_digest(const std::vector<WrittenRange>& ranges, const ExtentLis
 }  // namespace
 
 wire::DigestPage read_digest_page(Store& store, const ClusterMap& map, GroupId group,
-                                  ListingKey begin, std::map<ListingKey, ChunkData>* references) {
+                                  ListingKey begin, std::map<ListingKey, IndexedBytes>* details) {
   wire::DigestPage page;
   size_t extent_count = 0;
   const std::vector<FileState> files = store.list_files(group, begin.inode, kPageFileCount);
@@ -46,15 +46,18 @@ wire::DigestPage read_digest_page(Store& store, const ClusterMap& map, GroupId g
       wire::DigestPage::Chunk& item = *page.add_chunks();
       encode_key({file.inode, index + 1}, item.mutable_key());
       encode_version(version, item.mutable_version());
-      const auto ranges = store.list_written_ranges(chunk, kWholeFile, kPageExtentCount);
+      auto ranges = store.list_written_ranges(chunk, kWholeFile, kPageExtentCount);
       item.set_has_unverified_bytes(
           std::ranges::any_of(ranges, is_unverified, &WrittenRange::version));
-      if (ranges.size() < kPageExtentCount) {
-        ChunkData data = store.list_references(chunk, kWholeFile);
-        item.set_digest(compute_digest(ranges, data.extents));
-        if (references != nullptr) (*references)[decode_key(item.key())] = std::move(data);
-      }
       extent_count += ranges.size();
+      std::optional<ExtentList> references;
+      if (ranges.size() < kPageExtentCount) {
+        references = store.list_references(chunk, kWholeFile).extents;
+        item.set_digest(compute_digest(ranges, *references));
+      }
+      if (details != nullptr) {
+        (*details)[decode_key(item.key())] = {std::move(ranges), std::move(references)};
+      }
       if (extent_count >= kPageExtentCount || page.chunks_size() == kPageChunkCount) {
         encode_key({file.inode, index + 2}, page.mutable_end());
         return page;

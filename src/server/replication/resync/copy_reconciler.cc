@@ -125,6 +125,13 @@ MessagePayload add_kept_bytes(const MessagePayload& copy, const ChunkData& local
   for (size_t index = 0; index < copy.extents.size(); ++index) {
     builder.add_extent(copy.extents[index], copy.writers[index], copy.versions[index]);
   }
+  for (const ExtentVersion& kept : kept_bytes) {
+    for (const ByteRange range : local.corrupt_ranges.list_ranges(kept.range)) {
+      for (const Extent& zeros : make_placeholders(range)) {
+        if (SEAMFS_RULE("D2.corrupt")) builder.add_extent(zeros, 0, kPlaceholderVersion);
+      }
+    }
+  }
   return builder.build_payload();
 }
 

@@ -47,7 +47,8 @@ class CopyReconciler {
   std::map<InodeId, uint64_t> untruncated_end_indexes_;
 };
 
-// Returns `copy` with the parts of `local` that `kept_bytes` names.
+// Returns `copy` with the parts of `local` that `kept_bytes` names, or placeholders for those
+// that are corrupt.
 MessagePayload add_kept_bytes(const MessagePayload& copy, const ChunkData& local,
                               const std::vector<ExtentVersion>& kept_bytes);
 

@@ -332,17 +332,24 @@ void Resync::read_inline_chunks() {
 void Resync::read_chunk(ChunkId chunk, StepPointer step) {
   Store& store = context_.store;
   const auto handle_data = [this, &store, chunk](Result<ChunkData> data) {
+    if (data) add_placeholders(*data);
     store.load_index(
         [&store, chunk] { std::ignore = store.get_file_state(chunk.group, chunk.inode); },
         scope_.bind([this, chunk, data = std::move(data)] { finish_read(chunk, data); }));
   };
   reads_[chunk] = {std::move(step)};
-  store.load_index([&store, chunk] { store.prefetch_chunk(chunk, kWholeFile); },
-                   scope_.bind([this, &store, chunk, handle_data] {
-                     ChunkRead& read = reads_.at(chunk);
-                     read = {read.step};  // The read sees the mutations so far.
-                     store.read(chunk, kWholeFile, scope_.bind(handle_data));
-                   }));
+  store.load_index(
+      [&store, chunk] { store.prefetch_chunk(chunk, kWholeFile); },
+      scope_.bind([this, &store, chunk, handle_data] {
+        ChunkRead& read = reads_.at(chunk);
+        read = {read.step};  // The read sees the mutations so far.
+        // While the group cannot serve, DamageHandler looks for a better primary.
+        if (unrepaired_chunks_.contains(chunk) && !is_urgent_ && SEAMFS_RULE("D3.placeholder")) {
+          store.read_intact_parts(chunk, scope_.bind(handle_data));
+        } else {
+          store.read(chunk, kWholeFile, scope_.bind(handle_data));
+        }
+      }));
 }
 
 void Resync::finish_read(ChunkId chunk, const Result<ChunkData>& data) {
@@ -384,7 +391,7 @@ void Resync::send_copy(ChunkId chunk, const ChunkData& data, StepPointer step) {
   context_.resync_bytes_total += count_inline_bytes(data.extents);
 }
 
-// A repair that fails is repeated for as long as the resync lasts.
+// After a failed repair, read_chunk() copies the intact parts or comes here again.
 void Resync::repair_chunk(ChunkId chunk) {
   chunks_in_repair_.insert(chunk);
   const auto finish_repair = [this, chunk](const Status& status) {

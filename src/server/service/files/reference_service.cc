@@ -206,6 +206,7 @@ Status ReferenceService::submit_conversion(Mutation mutation, Revision stripe_re
   }
   SEAMFS_RETURN_IF_ERROR(check_references(mutation.extents, stripe_revision));
   server.observe_write(mutation);
+  mutation.keeps_data_version = SEAMFS_RULE("S6.conversion");
   server.replicator.submit(std::move(mutation), std::move(callback));
   return {};
 }

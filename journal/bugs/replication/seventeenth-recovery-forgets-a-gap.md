@@ -1,0 +1,10 @@
+# The 17th recovery forgot a gap
+
+- **Found by** a review by a model, and shown by a tester (a model).
+- **Symptom.** Two disks were rolled back by one saved overwrite and restarted 22 times. The third disk returned, and was resynced to the older bytes under a healthy status.
+- **Cause.** The list of gaps dropped its oldest entry at 16.
+- **Fix.** Only a gap whose missing disks have all returned is dropped. `accept-loss` used to erase those disks from the gap. It now moves them to `abandoned_disks`, which retain the gap but no stripes.
+- **Rejected.** Merging the oldest gaps: a disk that was merely absent between them would stop its group.
+- **Test.** `MissingDiskTest.DiskThatReturnsAfterManyRecoveriesStopsTheGroup`, with the rule `R7.missing_disk`, and `HistoryGapTest`.
+- **Cost.** A group keeps one gap for each disk that was missing at one of its restarts and never returned.
+- **Limit.** An old copy of a disk has the disk's ID, and so counts as its return. The gap that would expose the newer original can then be dropped after 16 more recoveries.

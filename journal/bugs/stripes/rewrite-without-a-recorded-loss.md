@@ -1,0 +1,13 @@
+# A rewrite outranked a returned disk in a group without a recorded loss
+
+- **Found by** a review by a model, and shown by a tester (a model).
+- **Symptom.** A group recovered on two old disks. Status asked for `accept-loss` because of too few failure domains, and the command printed only
+  "No group waits for a disk." The third disk returned, and the next `accept-loss` erased its last saved record, although no client had written.
+- **Cause.** The first command erased the gap's absent disks. That released the old stripes, so each rewrite had to count as a write.
+- **Fix.** It now sets `permits_rewrites` in the gap. Until the group's first write, rewrites keep the data version and all older stripes stay.
+  An `accept-loss` that only frees space no longer permits rewrites. The command and its dry run share `give_up_missing_disks`, and print its result.
+  For a conflict they say whether the returned disk is kept or erased.
+- **The same mistake elsewhere.** The conversion of inline bytes always counted as a write, also after an accepted loss.
+- **Rejected.** Letting a second `accept-loss` release the rewritten stripes: the returned disk would win with references to deleted stripes, or need a rank of its own.
+- **Test.** `MissingDiskTest`, with the rules `S6.permitted`, `S5.rewritten` and `S6.conversion`, and `HistoryGapTest.AcceptLossReportsWhatItGivesUp`.
+- **Cost.** An idle group stores its rewritten stripes twice until its next write. After an `accept-loss` that only frees space, it does not clean or convert until then.
