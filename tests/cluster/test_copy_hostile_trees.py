@@ -98,6 +98,38 @@ def test_link_in_place_of_a_directory_is_not_followed(source, parent, name):
     assert stat.S_IMODE((parent.path / "outside").stat().st_mode) == 0o750
 
 
+def test_swapped_directory_keeps_its_owner(source, parent):
+    (source / "z").touch()
+    run_copy(source, parent / "copy")
+    for name in ("own", "private"):
+        (source / name).mkdir(0o700)
+    os.chown(source / "own", OWNER, GROUP)
+    with hold_copy(source, parent, "z") as process:
+        (parent.path / "copy/own").rename(parent.path / "moved")
+        (parent.path / "copy/private").rename(parent.path / "copy/own")
+    assert process.returncode == 1
+    assert (parent.path / "copy/own").stat().st_uid == 0
+
+
+def test_new_bytes_are_hidden_from_former_readers(source, parent):
+    create_file(source / "line", 0o644)
+    run_copy(source, parent / "copy")
+    create_file(source / "line", 0o600)
+    os.truncate(source / "line", 100)
+    run_seamfs("copy", source, parent / "copy", "--shard", "0/1")
+    assert not can_read(parent.path, "copy/line", STRANGER, GROUP)
+
+
+def test_manifest_of_a_user_gives_no_capability(cluster, directories, tmp_path):
+    location = f"{cluster.client_file}:/{directories[0].name}"
+    create_file(directories[0] / "line", 0o755)
+    os.setxattr(directories[0] / "line", "security.label", b"privileged")
+    run_copy(f"{location}/line", tmp_path)
+    os.chown(tmp_path / ".seamfs-copy/files/line/manifest.json", OWNER, GROUP)
+    expect_failure(f"belongs to uid={OWNER}", "copy", tmp_path / "line", f"{location}/restored")
+    assert os.listxattr(directories[0] / "restored") == []
+
+
 def test_link_in_the_source_is_not_followed(source, parent, tmp_path):
     for directory in (source / "sub", tmp_path / "outside"):
         directory.mkdir()

@@ -11,6 +11,7 @@ Found by a tester (a model), except the hard link and the forged manifest, which
   Entries are created private, and then get the source's group and read permissions. The directory of a file's manifests has the file's readers.
   An ACL is reduced to a mode that gives nobody more, and an inherited one is removed. A local file with a second name is not changed.
   Root takes set-ID bits and device nodes only from its own manifests. An entry is opened without `O_NONBLOCK` once its type is known.
+  A file gets its attributes only if it is still the open one, and a directory only if it still has its manifest. A copy loses its former readers before it gets new bytes.
 - **Rejected.** Manifests with mode 0600: other users could no longer verify or copy root's copy of a public file. `openat2`: it needs Linux 5.6, and the walk costs little beside an fsync.
 - **Cost.** One `openat` for each component of each path. Local paths need `/proc`.
 - **Tests.** `test_copy_hostile_trees.py`, `test_destination_that_refuses_modes`.

@@ -181,7 +181,8 @@ class S3Store : public Store {
   Status set_extended_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
     return {};
   }
-  Status set_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
+  Status set_attributes(const Path& /*path*/, const Attributes& /*attributes*/,
+                        const std::string& /*identity*/) override {
     return {};
   }
 

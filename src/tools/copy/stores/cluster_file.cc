@@ -19,12 +19,12 @@ namespace {
 constexpr Duration kMinReadTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxReadTimeout = std::chrono::minutes(5);
 
+}  // namespace
+
 // The signature depends on the installation's key.
-std::string make_identity(const FileLayout& layout) {
+std::string make_cluster_identity(const FileLayout& layout) {
   return fmt::format("{}-{:016x}", layout.inode, layout.signature);
 }
-
-}  // namespace
 
 Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
   SEAMFS_RETURN_IF_ERROR(attributes.check_size());
@@ -45,7 +45,7 @@ Result<EntryStatus> make_entry_status(const FileAttributes& attributes) {
                                     .is_write_once = inode.is_write_once(),
                                     .is_sealed = inode.is_sealed(),
                                     .link_target = inode.symlink_target()},
-                     .identity = make_identity(get_file_layout(inode)),
+                     .identity = make_cluster_identity(get_file_layout(inode)),
                      .inode_number = inode.id(),
                      .change_time_ns = inode.change_time_ns()};
   if (S_ISREG(inode.mode()) && inode.link_count() > 1) {
@@ -83,7 +83,7 @@ ClusterFile::~ClusterFile() {
   std::ignore = client_.call(&Client::close, handle_);  // Every write that counts was synced.
 }
 
-std::string ClusterFile::get_identity() const { return make_identity(layout_); }
+std::string ClusterFile::get_identity() const { return make_cluster_identity(layout_); }
 
 Result<EntryStatus> ClusterFile::get_status() {
   const auto attributes = client_.call(&Client::get_file_attributes, handle_);

@@ -5,6 +5,8 @@
 
 namespace seamfs::copy {
 
+// Returns the EntryStatus::identity of a regular file.
+std::string make_cluster_identity(const FileLayout& layout);
 // Fails with EIO if an accepted loss hides the size (R8).
 Result<EntryStatus> make_entry_status(const FileAttributes& attributes);
 

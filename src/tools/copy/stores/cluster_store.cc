@@ -12,6 +12,7 @@
 #include "client/api/permissions.h"
 #include "client/api/posix_types.h"
 #include "shared/common/escape.h"
+#include "shared/protocol/conversions.h"
 #include "shared/protocol/extended_attributes.h"
 #include "tools/copy/stores/cluster_file.h"
 
@@ -163,10 +164,14 @@ class ClusterStore : public Store {
     return remove_entry(*link);
   }
 
-  Status set_attributes(const Path& path, const Attributes& attributes) override {
+  Status set_attributes(const Path& path, const Attributes& attributes,
+                        const std::string& identity) override {
     const auto inode = find_inode(path);
     SEAMFS_RETURN_IF_ERROR(inode);
     SEAMFS_RETURN_IF_ERROR(check_file_type(path, inode->mode(), attributes.mode));
+    if (!identity.empty() && make_cluster_identity(get_file_layout(*inode)) != identity) {
+      return make_replaced_entry_error(get_location(path));
+    }
     SEAMFS_RETURN_IF_ERROR(check_ownership(*inode));
     // A sealed file can only gain protections.
     if (!inode->is_sealed()) {

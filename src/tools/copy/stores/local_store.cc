@@ -18,12 +18,15 @@ constexpr uint32_t kPrivateFileMode = S_IRUSR | S_IWUSR;
 constexpr int kCreateFlags = O_RDWR | O_CREAT | O_EXCL;
 
 // A copy has no hard links, so another user may have linked a file from outside the destination.
-Result<LocalEntry> open_for_change(const Path& path, uint32_t type) {
+Result<LocalEntry> open_for_change(const Path& path, uint32_t type,
+                                   const std::string& identity = "") {
   auto entry = LocalEntry::open(path);
   SEAMFS_RETURN_IF_ERROR(entry);
   const auto status = query_status(*entry);
   SEAMFS_RETURN_IF_ERROR(status);
   SEAMFS_RETURN_IF_ERROR(check_file_type(path, status->stx_mode, type));
+  if (!identity.empty() && make_identity(*status) != identity)
+    return make_replaced_entry_error(path);
   if (S_ISDIR(type) || status->stx_nlink <= 1) return entry;
   return make_error(EMLINK, "refusing to change {}, which has link_count={}",
                     quote_bytes(path.native()), status->stx_nlink);
@@ -152,8 +155,9 @@ class LocalStore : public Store {
     return parent->sync();
   }
 
-  Status set_attributes(const Path& path, const Attributes& attributes) override {
-    const auto entry = open_for_change(path, attributes.mode & S_IFMT);
+  Status set_attributes(const Path& path, const Attributes& attributes,
+                        const std::string& identity) override {
+    const auto entry = open_for_change(path, attributes.mode & S_IFMT, identity);
     SEAMFS_RETURN_IF_ERROR(entry);
     // The new mode may deny reading.
     const auto file = entry->reopen(attributes.has_contents() ? O_RDONLY : O_PATH);

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include <ranges>
+
 #include "shared/common/escape.h"
 
 namespace seamfs::copy {
@@ -122,14 +124,20 @@ Status check_node_privileges(const Location& directory, const std::string& name,
 
 Status check_file_privileges(const Location& file, const Attributes& attributes) {
   const bool sets_group = (attributes.mode & S_ISGID) != 0 && (attributes.mode & S_IXGRP) != 0;
-  const bool sets_id = sets_group || (attributes.mode & S_ISUID) != 0;
-  if (!sets_id || geteuid() != 0 || !file.store->is_file_system()) return {};
+  // "security.capability" is one of these.
+  const bool has_root_attribute =
+      !std::ranges::all_of(std::views::keys(attributes.extended_attributes), is_copied_attribute);
+  const bool needs_root = sets_group || has_root_attribute;
+  const bool is_privileged = needs_root || (attributes.mode & S_ISUID) != 0;
+  if (!is_privileged || geteuid() != 0 || !file.store->is_file_system()) return {};
   const auto owner = get_document_owner<Manifest>(
       {file.store, get_manifest_path(file.path) / kManifestName},
       [&](const Manifest& manifest) { return manifest.attributes == attributes; });
   SEAMFS_RETURN_IF_ERROR(owner);
-  if (*owner == 0 || (*owner == attributes.uid && !sets_group)) return {};
-  return make_error(EPERM, "its set-ID bits are not copied, because its manifest belongs to uid={}",
+  if (*owner == 0 || (*owner == attributes.uid && !needs_root)) return {};
+  return make_error(EPERM,
+                    "its set-ID bits and privileged attributes are not copied, because its "
+                    "manifest belongs to uid={}",
                     *owner);
 }
 

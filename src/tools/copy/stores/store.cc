@@ -56,6 +56,10 @@ std::unexpected<Error> make_foreign_file_error(const Location& file) {
                     file.quote());
 }
 
+std::unexpected<Error> make_replaced_entry_error(const std::string& location) {
+  return make_error(ESTALE, "{} was deleted or replaced during the copy", quote_bytes(location));
+}
+
 Status check_file_type(const Path& path, uint32_t mode, uint32_t expected_mode) {
   if ((mode & S_IFMT) == (expected_mode & S_IFMT)) return {};
   return make_error(ESTALE, "{} has mode={:o}, expected the file type {:o}",

@@ -169,8 +169,10 @@ class Store {
   // These two are for a cluster.
   virtual Status create_hard_link(const Path& path, const Path& link_path);
   virtual Status remove_hard_link(const Path& link_path);
-  // Sets all that the store supports, except the size. Only root sets the owner.
-  virtual Status set_attributes(const Path& path, const Attributes& attributes) = 0;
+  // Sets all that the store supports, except the size. Only root sets the owner. Fails with ESTALE
+  // unless `identity` is empty or that of the regular file at `path`.
+  virtual Status set_attributes(const Path& path, const Attributes& attributes,
+                                const std::string& identity) = 0;
   virtual Status set_extended_attributes(const Path& path, const Attributes& attributes) = 0;
 
   virtual Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) = 0;
@@ -197,6 +199,7 @@ bool is_same_cluster_directory(const Location& first, const Location& second);
 
 std::unexpected<Error> make_foreign_file_error(const Location& file);
 
+std::unexpected<Error> make_replaced_entry_error(const std::string& location);
 // Fails with ESTALE unless `mode`, which `path` has, and `expected_mode` have one file type.
 Status check_file_type(const Path& path, uint32_t mode, uint32_t expected_mode);
 

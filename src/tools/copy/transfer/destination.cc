@@ -164,8 +164,7 @@ Status Destination::replace_file(const std::string& source_identity, const Attri
   if (context_.options.discards_replaced_bytes)
     SEAMFS_RETURN_IF_ERROR(disown_replaced_bytes(file_));
   // Those who could read the old file may have no access to the new one.
-  SEAMFS_RETURN_IF_ERROR(
-      file_.store->set_attributes(file_.path, {S_IFREG | S_IRUSR | S_IWUSR, geteuid(), getegid()}));
+  SEAMFS_RETURN_IF_ERROR(set_attributes({S_IFREG | S_IRUSR | S_IWUSR, geteuid(), getegid()}));
   set_source_identity(source_identity);
   manifest_.attributes = attributes;
   manifest_.attributes.size = 0;
@@ -279,7 +278,7 @@ Status Destination::refresh_status() {
   SEAMFS_RETURN_IF_ERROR(status);
   const std::string identity = *status ? (*status)->identity : "";
   if (data_ && data_->get_traits().is_in_place && identity != data_->get_identity()) {
-    return make_error(ESTALE, "{} was deleted or replaced during the copy", file_.quote());
+    return make_replaced_entry_error(file_.store->get_location(file_.path));
   }
   manifest_.copy_identity = identity;
   manifest_.copy_stamp = *status && !needs_verification_ ? (*status)->stamp : "";
@@ -414,6 +413,26 @@ Status Destination::declare_survey_header(const Attributes& attributes) {
   return {};
 }
 
+Status Destination::set_attributes(const Attributes& attributes) {
+  return file_.store->set_attributes(file_.path, attributes, data_->get_identity());
+}
+
+Status Destination::restrict_access(const Attributes& attributes) {
+  const Attributes& old = manifest_.attributes;
+  const bool has_other_owner = attributes.uid != old.uid || attributes.gid != old.gid;
+  const bool loses_readers = (old.mode & ~attributes.mode & (S_IRGRP | S_IROTH)) != 0 ||
+                             (has_other_owner && !is_world_readable(attributes.mode));
+  if (!loses_readers || !file_.store->is_file_system() || stored_attributes_.is_sealed) return {};
+  SEAMFS_RETURN_IF_ERROR(begin_update());
+  Attributes restricted = stored_attributes_;
+  restricted.mode = S_IFREG | get_initial_file_access(attributes).permissions;
+  restricted.uid = attributes.uid;
+  restricted.gid = attributes.gid;
+  interim_attributes_ = {};
+  SEAMFS_RETURN_IF_ERROR(set_attributes(restricted));
+  return refresh_status();
+}
+
 Status Destination::rewind(uint64_t offset) {
   if (context_.options.shard_count > 0) {
     return make_error(EINVAL, "the source has shrunk, which needs one run without --shard");
@@ -519,7 +538,7 @@ Status Destination::apply_interim_attributes() {
   const AttributeNames names = list_settable_attributes(attributes);
   if (!check_attributes(stored_attributes_, attributes, names) ||
       list_user_attributes(stored_attributes_) != list_user_attributes(attributes)) {
-    SEAMFS_RETURN_IF_ERROR(file_.store->set_attributes(file_.path, attributes));
+    SEAMFS_RETURN_IF_ERROR(set_attributes(attributes));
   }
   interim_attributes_ = std::move(attributes);
   return {};
@@ -590,7 +609,7 @@ Result<std::vector<Location>> Destination::complete(const std::vector<Location>&
       SEAMFS_RETURN_IF_ERROR(status);
     }
   }
-  SEAMFS_RETURN_IF_ERROR(file_.store->set_attributes(file_.path, manifest_.attributes));
+  SEAMFS_RETURN_IF_ERROR(set_attributes(manifest_.attributes));
   SEAMFS_RETURN_IF_ERROR(refresh_status());
   const Status has_attributes = check_stored_attributes();
   manifest_.is_unfinished = !has_attributes;

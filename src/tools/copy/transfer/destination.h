@@ -54,6 +54,9 @@ class Destination {
   Status keep_state(uint64_t removed_offset);
   // Gives a write-once copy the layout in `attributes`, so that its header stays writable.
   Status declare_survey_header(const Attributes& attributes);
+  // Takes the copy from the readers that a source with `attributes` has lost, before it gets bytes
+  // that they must not see.
+  Status restrict_access(const Attributes& attributes);
   // Removes the bytes from about `offset` on, and keeps them.
   Status rewind(uint64_t offset);
   // Makes `manifest` the stored one, once all its segments are saved.
@@ -71,6 +74,8 @@ class Destination {
 
  private:
   Status take_lock();
+  // Fails if another file has taken the name of the open one.
+  Status set_attributes(const Attributes& attributes);
   // Returns true if the copy is that of another file, which `source` is to replace.
   Result<bool> check_ownership(SourceFile& source, const std::string& origin,
                                Replacement replacement, const Attributes& attributes);

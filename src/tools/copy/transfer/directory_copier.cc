@@ -25,7 +25,7 @@ Status copy_node(const Location& node, const Attributes& attributes, const Attri
     return make_error(EEXIST, "refusing to replace it by a {}",
                       S_ISLNK(attributes.mode) ? "symbolic link" : "special file");
   }
-  return store.set_attributes(node.path, attributes);
+  return store.set_attributes(node.path, attributes, /*identity=*/"");
 }
 
 Result<DirectoryManifest> create_first_manifest(const Location& directory) {
@@ -165,7 +165,13 @@ Status complete_directory_copy(const Location& destination, DirectoryManifest ma
   SEAMFS_RETURN_IF_ERROR(status);
   AttributeNames required_names = list_protections(expected);
   if (*status && manifest.owns_directory && (*status)->attributes != expected) {
-    const Status changed = store.set_attributes(destination.path, expected);
+    // The owner of its parent may have given its name to a private directory.
+    const auto stored = load_directory_manifest(destination);
+    SEAMFS_RETURN_IF_ERROR(stored);
+    if (!*stored || (*stored)->origin != manifest.origin) {
+      return make_replaced_entry_error(store.get_location(destination.path));
+    }
+    const Status changed = store.set_attributes(destination.path, expected, /*identity=*/"");
     // Another user may have provided the empty directory, which then keeps its owner and mode.
     if (!changed && changed.error().code != EPERM) return changed;
     if (store.is_cluster()) {

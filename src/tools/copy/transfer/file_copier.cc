@@ -59,6 +59,7 @@ class CopyPass {
              .token = changes->token};
     const auto segments = list_segments(std::move(*changes));
     SEAMFS_RETURN_IF_ERROR(segments);
+    if (!segments->empty()) SEAMFS_RETURN_IF_ERROR(destination_.restrict_access(next_.attributes));
     SEAMFS_RETURN_IF_ERROR(copy_segments(*segments));
     if (context_.options.shard_count > 0) return false;
     next_.is_salvaged = source_.list_damage().has_value();

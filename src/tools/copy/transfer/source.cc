@@ -28,6 +28,8 @@ class CopiedFile : public SourceFile {
     if (const Status status = check_file_privileges(file_, manifest_.attributes); !status) {
       context_.progress.report_failure(file_.quote(), status.error());
       manifest_.attributes.mode &= ~(S_ISUID | S_ISGID);
+      std::erase_if(manifest_.attributes.extended_attributes,
+                    [](const auto& entry) { return !is_copied_attribute(entry.first); });
     }
     if (manifest_.state == Manifest::State::kUpdating) return add_unlisted_segments();
     const auto size = data_->get_size();
