@@ -62,6 +62,9 @@ void negotiate_capabilities(void* /*state*/, fuse_conn_info* connection) {
   connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
   // O_TRUNC then arrives as SETATTR, under the inode lock, so the cached size is known exactly.
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+  // A read-ahead would wait for one of the `max_background` slots with its pages locked, and the
+  // asynchronous writes in those slots for the pages.
+  connection->want &= ~FUSE_CAP_ASYNC_READ;
   connection->want &= ~FUSE_CAP_SPLICE_READ;    // It would bypass the DeviceFilter.
   connection->want |= FUSE_CAP_EXPORT_SUPPORT;  // A file handle then outlives the kernel's inode.
   connection->max_background = kMaxAsynchronousRequestCount;

@@ -17,6 +17,8 @@ constexpr Duration kMinFillTimeout = std::chrono::milliseconds(20);
 constexpr Duration kMaxFillTimeout = std::chrono::seconds(2);
 // Lets the caller of a READ use its pages, which it would otherwise request again.
 constexpr Duration kMinPageLifetime = std::chrono::milliseconds(1);
+// A notification that takes so long waits for a page whose READ has not arrived.
+constexpr Duration kBlockedDropTimeout = std::chrono::milliseconds(100);
 constexpr int kMaxShortReadCount = 1000;
 // A writer keeps its leases until RELEASE, which the kernel sends after close() has returned.
 constexpr Duration kOpenRetryDelay = std::chrono::milliseconds(50);
@@ -299,11 +301,22 @@ void PageCache::drop_pages(InodeId inode, ByteRange range) {
       const Lock thread_lock(mutex_);
       *is_dropped = true;
     });
-    state_changed_.wait(lock, [&] {
+    const auto is_attempt_over = [&] {
       return *is_dropped ||
              std::ranges::any_of(list_locked_ranges(inode, range).list_ranges(),
                                  [&](ByteRange locked) { return !skipped.contains(locked); });
-    });
+    };
+    while (!state_changed_.wait_for(lock, kBlockedDropTimeout, is_attempt_over))
+      fail_read_aheads(inode);
+  }
+}
+
+// A read-ahead that exceeds one request has locked further pages, whose READ follows this one's
+// reply. The kernel hides the failure, and reads each page that is needed by itself.
+void PageCache::fail_read_aheads(InodeId inode) {
+  for (const Fill& fill : fills_) {
+    if (fill.inode == inode && is_read_ahead(fill.range))
+      fill.request->reply(fuse_reply_err, ESTALE);
   }
 }
 

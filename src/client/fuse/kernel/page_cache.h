@@ -92,6 +92,8 @@ class PageCache final : private ExternalCache {
   Status lease_seal(InodeId inode, HandleId handle);
   Status lease_first_byte(HandleId handle);
   void drop_pages(InodeId inode, ByteRange range);
+  // Requires `mutex_`.
+  void fail_read_aheads(InodeId inode);
   void wait_for_fills(Lock& lock, InodeId inode, ByteRange range);
   RangeSet list_locked_ranges(InodeId inode, ByteRange range);
   // Requires `mutex_`.

@@ -26,8 +26,6 @@ constexpr int kPauseDivisor = 16;
 // A thread that is uninterruptible for so long after a reply waits for a locked page.
 constexpr Duration kPageWaitDuration = std::chrono::milliseconds(100);
 
-bool is_read_ahead(ByteRange range) { return range.size() > static_cast<uint64_t>(getpagesize()); }
-
 // Measures for how long a polled condition has been true.
 class ConditionTimer {
  public:
@@ -80,6 +78,8 @@ bool can_wait_for_root(RequestOrigin origin) {
 }
 
 }  // namespace
+
+bool is_read_ahead(ByteRange range) { return range.size() > static_cast<uint64_t>(getpagesize()); }
 
 Result<FileAttributes> SizePublisher::query_attributes(KernelInode& inode) {
   auto attributes = inode.attribute_query.run_query([&] {

@@ -7,6 +7,9 @@
 
 namespace seamfs {
 
+// `range` is that of a READ for the page cache.
+bool is_read_ahead(ByteRange range);
+
 // Brings the kernel's cached file sizes up to date. SEEK_END, splices, mappings and asynchronous
 // reads use them, and the kernel ignores the size in a reply that races with another call.
 //
