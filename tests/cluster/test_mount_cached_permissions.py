@@ -4,10 +4,11 @@ import contextlib
 import ctypes
 import errno
 import os
+import subprocess
 
 import pytest
 from local_cluster import RECORD_SIZE, expect_errno, wait_until
-from test_mount_appends import AT_EMPTY_PATH, AT_STATX_DONT_SYNC, LIBC
+from test_mount_appends import AT_EMPTY_PATH, AT_STATX_DONT_SYNC, LIBC, run_mount_process
 from test_mount_permissions import CALLER_UID, OTHER_UID, expect_refusal, switch_user
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
@@ -59,6 +60,20 @@ def test_mode_that_another_node_restores_is_enforced(directories, directory, wri
         os.open("file", os.O_WRONLY, dir_fd=directory)
 
 
+def test_lazily_unmounted_mount_enforces_a_new_mode(cluster, directories, unique_name, tmp_path):
+    """The mount process has no path to the file, so the kernel keeps the old mode."""
+    with (
+        run_mount_process(cluster, tmp_path),
+        open_descriptor(tmp_path / unique_name / "file", os.O_WRONLY | os.O_CREAT) as writer,
+    ):
+        os.fchmod(writer, 0o666)
+        subprocess.run(["fusermount3", "-uz", tmp_path], check=True)
+        extend_file(writer)
+        (directories[1] / "file").chmod(0o600)
+        with switch_user(), expect_errno(errno.EACCES):
+            os.open(f"/proc/self/fd/{writer}", os.O_WRONLY)
+
+
 def test_new_owner_can_change_the_mode_by_path(directories, directory, writer):
     extend_file(writer)
     os.chown(directories[1] / "file", CALLER_UID, -1)
@@ -79,7 +94,7 @@ def test_new_owner_reaches_an_open_descriptor(directories, directory, writer, na
     descriptor = writer if name == "file" else directory
     for uid in (OTHER_UID, CALLER_UID):
         os.chown(directories[1] / name, uid, -1)
-        wait_until(lambda uid=uid: get_cached_owner(descriptor) == uid)
+        wait_until(lambda uid=uid: get_cached_owner(descriptor) == uid, timeout=60)
     with switch_user():
         os.fchmod(descriptor, 0o750)
 

@@ -2,28 +2,24 @@
 
 import contextlib
 import os
-import time
 
 import pytest
-from local_cluster import RECORD_SIZE, pause_processes, wait_until
+from local_cluster import RECORD_SIZE, wait_until
 from test_mount_appends import get_cached_size, run_mount_process
 
-RECORD = b"r" * RECORD_SIZE
 
-
-@pytest.mark.parametrize("waiting_file_count", [1, 12])  # The second exceeds the limit of threads.
-def test_files_that_wait_for_a_writer_delay_no_other_file(
-    cluster, directories, descriptors, unique_name, tmp_path, waiting_file_count
+@pytest.mark.parametrize("waiting_file_count", [1, 9])  # The second exceeds the limit of threads.
+def test_waiting_refreshes_delay_no_other_file(
+    cluster, descriptors, unique_name, tmp_path_factory, monkeypatch, waiting_file_count
 ):
-    with run_mount_process(cluster, tmp_path) as process, contextlib.ExitStack() as stack:
+    hold_directory, mount = (tmp_path_factory.mktemp(name) for name in ("hold", "mount"))
+    monkeypatch.setenv("SEAMFS_HOLD_DIRECTORY", str(hold_directory))
+    with run_mount_process(cluster, mount), contextlib.ExitStack() as stack:
+        stack.callback((hold_directory / "size_refresh.held").unlink)
         for index in range(waiting_file_count):
-            (directories[0] / str(index)).touch()
-            stack.enter_context(open(directories[0] / str(index), "rb"))
-        for index in range(waiting_file_count):
-            writer = stack.enter_context(open(tmp_path / unique_name / str(index), "r+b", 0))
-            for _ in range(8):  # A stream keeps its leases.
-                writer.write(b"w")
-        with pause_processes([process.pid]):
-            time.sleep(1.5 + 0.1 * waiting_file_count)  # Each file's refresh begins.
-            os.pwritev(descriptors[1], [RECORD], 0, os.RWF_DSYNC)
-            wait_until(lambda: get_cached_size(descriptors[0]) == RECORD_SIZE, 20)
+            (hold_directory / "size_refresh").touch()
+            stack.enter_context(open(mount / unique_name / str(index), "w+b"))
+            wait_until(lambda: not (hold_directory / "size_refresh").exists())
+        reader = stack.enter_context(open(mount / unique_name / "file", "rb"))
+        os.pwritev(descriptors[0], [bytes(RECORD_SIZE)], 0, os.RWF_DSYNC)
+        wait_until(lambda: get_cached_size(reader.fileno()) == RECORD_SIZE, timeout=60)

@@ -10,7 +10,7 @@
   - Every reply goes through `KernelPermissions`. Other values make the record unconfirmed until a probe has read them from the kernel, or a later request proves that it has applied a SETATTR.
   - LOOKUP publishes them too, and GETATTR also those of a directory, by its path.
   - When a directory or open file loses its lease, a thread takes a new one and publishes a change.
-  - The mount repeats the check for a change of times. The manager repeats those for modes, owners and the sticky bit.
+  - The mount repeats the check for a change of times, and for an open or truncate while the record is unconfirmed, as after a lazy unmount. The manager repeats those for modes, owners and the sticky bit.
 - **Tests.** `tests/cluster/test_mount_cached_permissions.py` and `KernelPermissionsTest`. No test forces a late GETATTR reply for a directory.
 - **Cost.** One request from each mount that has the file open, after each change of its mode, owner, name or extended attributes, and after a manager failover. One probe after a directory's `chmod`.
 - **Limit.** Until that thread has run, the new owner's `fchmod` fails with `EPERM`. No request precedes the check, and only a mount without `default_permissions` skips it (`ATTR_FORCE` in `fuse_do_setattr`).

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/fuse/hold_point.h"
 #include "shared/common/interruptible_sleep.h"
 
 namespace seamfs {
@@ -58,6 +59,7 @@ std::optional<InodeId> SizeRefresher::take_due_file() {
 
 void SizeRefresher::start_refresh(InodeId inode) {
   refreshes_[inode] = std::async(std::launch::async, [this, inode] {
+    wait_at_hold_point("size_refresh");
     std::ignore = sizes_.refresh_size(*inodes_.get_inode(inode));
   });
 }

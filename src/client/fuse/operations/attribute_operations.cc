@@ -178,7 +178,7 @@ Status change_size(Request& request, KernelInode& inode, const fuse_file_info* f
   if (file == nullptr) {
     const auto attributes = client.call(&Client::get_inode, inode.id);
     SEAMFS_RETURN_IF_ERROR(attributes);
-    SEAMFS_RETURN_IF_ERROR(check_not_deleted(request.mount, *attributes));
+    SEAMFS_RETURN_IF_ERROR(check_open(request, *attributes, O_WRONLY));
   }
   // The handle confines the truncate to the current session.
   const auto handle =

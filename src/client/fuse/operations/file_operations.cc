@@ -69,9 +69,7 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* file) {
   const auto attributes = request.mount.client.call(&Client::get_inode, inode);
   SEAMFS_RETURN_IF_ERROR(attributes);
   SEAMFS_RETURN_IF_ERROR(check_seal(*attributes, file->flags));
-  if ((get_required_access(file->flags) & W_OK) != 0) {
-    SEAMFS_RETURN_IF_ERROR(check_not_deleted(request.mount, *attributes));
-  }
+  SEAMFS_RETURN_IF_ERROR(check_open(request, *attributes, file->flags));
   if (request.caller.uid != 0) {  // The kernel does not do this for direct_io.
     SEAMFS_RETURN_IF_ERROR(clear_set_id_bits(request.mount.client, *attributes, file->flags));
   }
@@ -254,14 +252,6 @@ Status handle_lseek(Request& request, fuse_ino_t inode, off_t offset, int whence
 }
 
 }  // namespace
-
-Status check_not_deleted(MountState& mount, const wire::Inode& file) {
-  if (file.link_count() != 0) return {};
-  bool is_open = false;
-  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(file.id()); });
-  if (is_open) return {};
-  return make_error(ESTALE, "inode={} was deleted", file.id());
-}
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = run_handler<handle_open, HandlerKind::kControl>;

@@ -106,6 +106,10 @@ void publish_directory_permissions(MountState& mount, KernelInode& inode,
 // `access` combines R_OK, W_OK and X_OK. Returns nothing if that depends on groups that /proc
 // hides.
 std::optional<bool> find_access(const Request& request, const wire::Inode& inode, unsigned access);
+// For an OPEN with `flags`, or a truncate by path. Repeats the kernel's check unless that is known
+// to have used the mode and owner of `file`. A write fails with ESTALE if the file was deleted and
+// this node does not have it open.
+Status check_open(Request& request, const wire::Inode& file, int flags);
 // Repeats the kernel's check for a SETATTR of times, which may have used an earlier owner.
 // `is_touch` means that both become the current time.
 Status check_time_change(Request& request, KernelInode& inode, bool is_touch);
@@ -126,10 +130,6 @@ Status call_for_caller(Request& request, const Arguments&... arguments) {
   SEAMFS_RETURN_IF_ERROR(request.check_unanswered());
   return send_call();
 }
-
-// Fails with ESTALE for a deleted file that this node does not have open. A file handle can still
-// reach it through the kernel's cache, and a change would alter what the trash restores.
-Status check_not_deleted(MountState& mount, const wire::Inode& file);
 
 // For a change of the file's content. Does nothing if the caller is root. Without managers it
 // returns after a timeout, and the removal stays queued.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "client/api/open_path.h"
 #include "client/fuse/operations/operations.h"
 
 namespace seamfs {
@@ -11,6 +12,7 @@ namespace {
 // The path may need a lock that the caller holds.
 constexpr Duration kPathLookupTimeout = std::chrono::milliseconds(250);
 constexpr int kMaxPathLookupCount = 8;
+constexpr int kExecutionFlag = 0x20;  // __FMODE_EXEC, in the flags of the OPEN of execve().
 
 // A secret name would move the directory's dentry. The root gets a GETATTR when it is searched.
 Result<struct statx> look_up_directory(MountState& mount, InodeId directory) {
@@ -20,11 +22,18 @@ Result<struct statx> look_up_directory(MountState& mount, InodeId directory) {
   return look_up_in_kernel(mount, {name->directory, name->name}, kPathLookupTimeout);
 }
 
-bool is_owner(const Request& request, const wire::Inode& inode) {
-  return request.caller.uid == inode.uid() ||
+// True if the caller is privileged in a user namespace that maps the owner.
+bool can_override_owner(const Request& request, const wire::Inode& inode) {
+  return request.caller.uid == 0 ||
          std::ranges::any_of(list_overridden_uids(request.caller.pid), [&](ByteRange uids) {
            return uids.contains(ByteRange{inode.uid(), inode.uid() + 1ULL});
          });
+}
+
+bool is_file_open(MountState& mount, InodeId inode) {
+  bool is_open = false;
+  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(inode); });
+  return is_open;
 }
 
 }  // namespace
@@ -50,11 +59,9 @@ void publish_directory_permissions(MountState& mount, KernelInode& inode,
 }
 
 bool update_permissions(MountState& mount, InodeId inode_id) {
-  bool is_open = false;
-  mount.client.run_exclusive([&](Client& client) { is_open = client.is_open(inode_id); });
   const auto inode = mount.inodes.get_inode(inode_id);
   const bool is_directory = inode_id == mount.root.get_inode() || inode->get_entry().parent != 0;
-  if (!is_open && !is_directory) return true;
+  if (!is_directory && !is_file_open(mount, inode_id)) return true;
   const auto current = mount.client.call(&Client::get_inode, inode_id);
   if (!current) return true;
   if (get_kernel_permissions(mount, *inode).is_outdated(get_permissions(*current))) {
@@ -81,11 +88,25 @@ std::optional<bool> find_access(const Request& request, const wire::Inode& inode
   return is_granted(std::ranges::count(*groups, inode.gid()) > 0 ? 3 : 0);
 }
 
+Status check_open(Request& request, const wire::Inode& file, int flags) {
+  const int access = (flags & kExecutionFlag) != 0 ? X_OK : get_required_access(flags);
+  // A file handle reaches a deleted file through the kernel's cache, and the trash may restore it.
+  if ((access & W_OK) != 0 && file.link_count() == 0 && !is_file_open(request.mount, file.id())) {
+    return make_error(ESTALE, "inode={} was deleted", file.id());
+  }
+  // The probe fails once the mount has been moved or lazily unmounted.
+  if (request.mount.inodes.get_inode(file.id())->permissions.is_confirmed(get_permissions(file)) ||
+      can_override_owner(request, file) || find_access(request, file, access).value_or(true)) {
+    return {};
+  }
+  return make_error(EACCES, "uid={} may not open inode={}", request.caller.uid, file.id());
+}
+
 Status check_time_change(Request& request, KernelInode& inode, bool is_touch) {
   if (request.caller.uid == 0) return {};
   const auto current = request.mount.client.call(&Client::get_inode, inode.id);
   SEAMFS_RETURN_IF_ERROR(current);
-  if (is_owner(request, *current)) return {};
+  if (request.caller.uid == current->uid() || can_override_owner(request, *current)) return {};
   if (!is_touch) {
     return make_error(EPERM, "inode={} belongs to uid={}", inode.id, current->uid());
   }
