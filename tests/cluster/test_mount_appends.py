@@ -136,14 +136,15 @@ def test_uring_write_with_a_reused_entry_is_refused_once_at_a_stale_size(
     expected[offset : offset + 20] = b"r" * 20
     with UringQueue() as queue:
         queue.clears_entries = True
-        try:
-            # The mount may still find the first entry.
-            byte_count = queue.write(stale_descriptor, b"r", RECORD_SIZE, flags)
-        except OSError as error:
-            assert error.errno == errno.ESTALE
-            byte_count = 0
-        for position in range(RECORD_SIZE + byte_count, RECORD_SIZE + 20):
-            assert queue.write(stale_descriptor, b"r", position, flags) == 1
+        refusal_count = 0
+        for position in range(RECORD_SIZE, RECORD_SIZE + 20):
+            try:  # The mount may still find an entry.
+                assert queue.write(stale_descriptor, b"r", position, flags) == 1
+            except OSError as error:
+                assert error.errno == errno.ESTALE
+                refusal_count += 1
+                assert queue.write(stale_descriptor, b"r", position, flags) == 1
+    assert refusal_count <= 1
     assert path.read_bytes() == expected
 
 
