@@ -166,8 +166,11 @@ def test_changes_reach_a_running_client(team):
         client.unlink("/teams/other/file")
 
     assert "remove-authorization" in run_seamfs("audit", team.admin_file).stdout
-    assert "does not exist" in authorize(team, "taem", "--read", "/teams").stderr
+    assert "team" in authorize(team, team.directory / "team/seamfs.pem", "--read", "/teams").stdout
+    authorize(team, "team", "--remove")
     for arguments, message in (
+        (("taem", "--read", "/teams"), "nothing has changed"),
+        (("taem", "--remove"), "has no authorization"),
         (("team",), "expected --list"),
         (("team", "--remove"), "has no authorization"),
         (("admin", "--read", "/teams"), "reserved"),

@@ -242,15 +242,19 @@ def test_local_cluster_starts_beside_a_client_named_like_a_node(private_cluster)
     assert "server-room" not in private_cluster.list_nodes()
 
 
+def read_serial(path):
+    command = ["openssl", "x509", "-noout", "-serial", "-in", path]
+    serial = int(subprocess.check_output(command, text=True).removeprefix("serial="), 16)
+    return f"{serial:016x}"
+
+
 def test_revoke_refuses_the_serial_of_a_manager(private_cluster):
     cluster = private_cluster
     cluster.start()
     cluster.wait_until_healthy()
     for node in ("manager-0", "manager-1", "manager-2"):
-        path = cluster.directory / node / "seamfs.pem"
-        command = ["openssl", "x509", "-noout", "-serial", "-in", path]
-        serial = int(subprocess.check_output(command, text=True).removeprefix("serial="), 16)
-        result = run_seamfs("revoke", cluster.admin_file, f"{serial:016x}", check=False)
+        serial = read_serial(cluster.directory / node / "seamfs.pem")
+        result = run_seamfs("revoke", cluster.admin_file, serial, check=False)
         assert result.returncode != 0
         assert f"the certificate of {node}, which cannot be revoked" in result.stderr
 
@@ -260,9 +264,11 @@ def test_revoke_works_while_a_manager_is_down(private_cluster):
     cluster.start()
     cluster.wait_until_healthy()
     cluster.kill_nodes("manager-2")
-    arguments = ("revoke", cluster.admin_file, "0123456789abcdef")
+    arguments = ("revoke", cluster.admin_file, cluster.directory / "client/seamfs.pem")
     wait_until(lambda: run_seamfs(*arguments, check=False).returncode == 0)
-    assert "manager-2 is unreachable" in run_seamfs(*arguments, check=False).stderr
+    serial = read_serial(cluster.directory / "manager-2/seamfs.pem")
+    result = run_seamfs("revoke", cluster.admin_file, serial, check=False)
+    assert result.returncode == 1 and "on the revocation list, but no session" in result.stderr
 
 
 def test_server_needs_its_own_valid_certificate(private_cluster):

@@ -65,6 +65,16 @@ def test_init_keeps_certificates_when_a_server_is_added(tmp_path):
     assert renewed == {"seamfs.pem", "etcd.pem"}
 
 
+def test_init_updates_the_managers_of_named_clients(tmp_path):
+    run_init(tmp_path, make_spec(), "--client", "boat", "--reader", "analyst")
+    certificates = {path: path.read_bytes() for path in tmp_path.glob("*/seamfs.pem")}
+    new_managers = "".join(f'[[manager]]\nhost = "127.0.2.{index}"\n' for index in (1, 2))
+    run_init(tmp_path, f"{make_spec()}\n{new_managers}")
+    for name in ("client", "boat", "analyst"):
+        assert len(tomllib.loads((tmp_path / f"{name}.toml").read_text())["managers"]) == 5
+    assert certificates == {path: path.read_bytes() for path in certificates}
+
+
 def test_init_accepts_three_parities_in_four_racks_of_two_hosts(tmp_path):
     spec = make_spec(8)
     for index in range(4):

@@ -63,28 +63,26 @@ class ClusterFileWriter {
     return paths;
   }
 
-  // Returns for each client that is to be written whether it is read-only.
+  // Returns for each new and each existing client whether it is read-only.
   [[nodiscard]] Result<std::map<std::string, bool>> list_clients() const {
     std::map<std::string, bool> clients{{"client", false}};
-    std::map<std::string, bool> known_clients = clients;
     for (const fs::path& path : list_certificates()) {
       const std::string name = path.parent_path().filename();
-      if (!validate_client_name(name) || known_clients.contains(name)) continue;
+      if (!validate_client_name(name) || clients.contains(name)) continue;
       const auto certificate = read_certificate_file(path);
       SEAMFS_RETURN_IF_ERROR(certificate);
-      if (certificate->role == Role::kClient) known_clients[name] = certificate->info.is_read_only;
+      if (certificate->role == Role::kClient) clients[name] = certificate->info.is_read_only;
     }
     for (const bool is_read_only : {false, true}) {
       for (const auto& name : is_read_only ? options_.extra_readers : options_.extra_clients) {
         SEAMFS_RETURN_IF_ERROR(validate_client_name(name));
-        if (known_clients.try_emplace(name, is_read_only).first->second != is_read_only) {
+        if (clients.try_emplace(name, is_read_only).first->second != is_read_only) {
           return make_error(EEXIST, "client {} exists and {} read-only: choose another name",
                             quote_bytes(name), is_read_only ? "is not" : "is");
         }
-        clients[name] = is_read_only;
       }
     }
-    return options_.renews_certificates ? known_clients : clients;
+    return clients;
   }
 
   // etcd has its own authority, so that only managers can connect to it.

@@ -4,7 +4,9 @@
 
 #include "client/api/path_resolver.h"
 #include "client/api/permissions.h"
+#include "shared/common/client_name.h"
 #include "shared/common/escape.h"
+#include "shared/rpc/certificates.h"
 #include "tools/command/json_output.h"
 #include "tools/protection/commands.h"
 
@@ -84,20 +86,35 @@ Status add_directories(BlockingClient& client, const std::vector<std::string>& p
   return {};
 }
 
-// A misspelled name would leave the intended certificate unrestricted.
-void warn_of_unknown_name(const std::filesystem::path& admin_file, const std::string& name) {
-  const std::filesystem::path certificate = admin_file.parent_path() / name / "seamfs.pem";
-  if (std::error_code error; std::filesystem::exists(certificate, error)) return;
-  fmt::print(stderr, "warning: {} does not exist. Check that a certificate has the name {}.\n",
-             quote_bytes(certificate.string()), quote_bytes(name));
+// Takes a name or the path of a certificate. A misspelled name would leave the intended certificate
+// unrestricted, so only a certificate proves a name.
+Result<std::string> find_certificate_name(const std::filesystem::path& admin_file,
+                                          const std::string& argument) {
+  std::filesystem::path path = argument;
+  if (!path.has_parent_path()) {
+    SEAMFS_RETURN_IF_ERROR(validate_client_name(argument));
+    path = admin_file.parent_path() / argument / "seamfs.pem";
+  }
+  const auto certificate = read_certificate_file(path);
+  if (certificate) return certificate->info.name;
+  return make_error(ENOENT,
+                    "no certificate {} is known, so nothing has changed: {}. Check the name, or "
+                    "give the path of its seamfs.pem",
+                    quote_bytes(argument), certificate.error().message);
 }
 
 Status change_authorization(BlockingClient& client, const std::filesystem::path& admin_file,
-                            const Arguments& arguments) {
+                            Arguments arguments) {
   const bool has_paths = !arguments.read_paths.empty() || !arguments.write_paths.empty();
   if (arguments.certificate_name.empty() || has_paths == arguments.is_removal) {
     return make_error(
         EINVAL, "expected --list, CERTIFICATE_NAME with --read or --write, or that with --remove");
+  }
+  // The manager refuses to remove the authorization of an unknown name.
+  if (!arguments.is_removal || arguments.certificate_name.contains('/')) {
+    auto name = find_certificate_name(admin_file, arguments.certificate_name);
+    SEAMFS_RETURN_IF_ERROR(name);
+    arguments.certificate_name = std::move(*name);
   }
   wire::NamespaceRequest request;
   Authorization& authorization = *request.mutable_set_authorization();
@@ -110,7 +127,6 @@ Status change_authorization(BlockingClient& client, const std::filesystem::path&
   const auto reply = client.call_for(get_own_process(), &Client::execute_call, std::move(request));
   SEAMFS_RETURN_IF_ERROR(reply);
   if (arguments.is_removal) return {};
-  warn_of_unknown_name(admin_file, arguments.certificate_name);
   if (reply->ended_session_count() != 0) {
     fmt::print(stderr, "The change withdraws access, so {} sessions of the certificate end.\n",
                reply->ended_session_count());
@@ -131,7 +147,7 @@ void add_authorize_command(CLI::App& app) {
         return change_authorization(client, admin_file.as<std::string>(), *arguments);
       });
   command.add_option("CERTIFICATE_NAME", arguments->certificate_name,
-                     "As given to `seamfs init --client`");
+                     "As given to `seamfs init --client`, or the path of its seamfs.pem");
   CLI::Option* list = command.add_flag("--list", arguments->is_listing, "List the authorizations");
   command.add_option("--read", arguments->read_paths, "A directory that it may read; repeatable")
       ->type_name("PATH")
