@@ -71,7 +71,8 @@ Status EtcdDirectory::move_data_aside() try {
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(member));
   if (!is_catching_up()) {
     fs::rename(member, path_ / kPrevious);
-  } else if (read_log_summary(member, member_count_).position.empty()) {
+  } else if (read_log_summary(member, member_count_).position.empty() &&
+             !has_unreadable_records(member)) {
     fs::remove_all(member);  // The previous attempt received nothing.
   } else {
     keep_copy(member);
@@ -106,7 +107,8 @@ Status EtcdDirectory::finish_catch_up(const metadata::Head& head) try {
   for (const fs::path& copy : std::vector<fs::path>(fs::directory_iterator(path_), {})) {
     if (!copy.filename().string().starts_with(kKeptPrefix)) continue;
     const LogSummary log = read_log_summary(copy, member_count_);
-    if (fs::is_empty(copy) || is_contained_in_history(log, head)) {
+    if (fs::is_empty(copy) ||
+        (is_contained_in_history(log, head) && !has_unreadable_records(copy))) {
       // A partly deleted copy would be kept for ever.
       fs::rename(copy, path_ / kDeleted);
       fs::remove_all(path_ / kDeleted);

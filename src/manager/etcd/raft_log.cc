@@ -125,8 +125,8 @@ struct FileSummary {
   std::map<uint64_t, HeadChange> changes;  // By entry index.
 };
 
-FileSummary summarize_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
+// Leaves `file` behind the first record that is damaged or absent.
+FileSummary summarize_file(std::istream& file) {
   FileSummary summary;
   uint32_t checksum = 0;
   for (UnknownFieldSet record; read_record(file, record);) {
@@ -190,7 +190,8 @@ LogSummary read_log_summary(const std::filesystem::path& member_directory, size_
   LogSummary log;
   bool has_entry = false;
   for (const auto& path : list_log_files(member_directory)) {
-    const FileSummary file = summarize_file(path);
+    std::ifstream stream(path, std::ios::binary);
+    const FileSummary file = summarize_file(stream);
     log.position = std::max(log.position, file.last_snapshot);
     if (file.last_entry.index > member_count && !std::exchange(has_entry, true)) {
       log.position = std::max(log.position, file.last_entry);
@@ -199,6 +200,19 @@ LogSummary read_log_summary(const std::filesystem::path& member_directory, size_
     if (!file.changes.empty()) break;
   }
   return log;
+}
+
+bool has_unreadable_records(const std::filesystem::path& member_directory) {
+  return std::ranges::any_of(list_log_files(member_directory), [](const auto& path) {
+    std::ifstream file(path, std::ios::binary);
+    summarize_file(file);
+    // etcd preallocates its files, so only zeros follow the last record.
+    for (std::string block(kMiB, '\0'); file;) {
+      file.read(block.data(), std::ssize(block));
+      if (block.find_first_not_of('\0') != std::string::npos) return true;
+    }
+    return !file.eof();
+  });
 }
 
 Status create_empty_log(const std::filesystem::path& member_directory, RaftIdentity identity) {

@@ -44,6 +44,10 @@ struct RaftIdentity {
 // entries that add the `member_count` initial members.
 LogSummary read_log_summary(const std::filesystem::path& member_directory, size_t member_count);
 
+// True if that log has bytes beyond its first damaged record, or an unreadable file. Its summary
+// then understates its contents. A torn last record is no such damage.
+bool has_unreadable_records(const std::filesystem::path& member_directory);
+
 // Durably writes the log without entries that etcd creates when it joins a cluster. Does nothing if
 // `member_directory` has a log file.
 Status create_empty_log(const std::filesystem::path& member_directory, RaftIdentity identity);

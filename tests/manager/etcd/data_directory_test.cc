@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "shared/common/temporary_directory.h"
 
 namespace seamfs {
@@ -23,6 +25,23 @@ TEST(EtcdDirectoryTest, DirectoryOfAnotherMemberIsDetected) {
   EXPECT_TRUE(is_detected);
   EXPECT_FALSE(foreign_directory.check_member_index());
   std::filesystem::remove_all(directory);
+}
+
+TEST(EtcdDirectoryTest, UnreadableLogIsNotDeletedAsEmpty) {
+  for (const bool is_damaged : {false, true}) {
+    const std::filesystem::path directory = create_temporary_directory();
+    EtcdDirectory etcd_directory(
+        {.members = std::vector<EtcdMember>(3), .data_directory = directory});
+    ASSERT_TRUE(etcd_directory.move_data_aside());
+    ASSERT_TRUE(etcd_directory.prepare_empty_start({1, 2}));
+    if (is_damaged) {
+      std::fstream log(std::filesystem::directory_iterator(directory / "member/wal")->path());
+      log.seekp(8).put('\xff');  // In the first record.
+    }
+    ASSERT_TRUE(etcd_directory.move_data_aside());
+    EXPECT_EQ(std::filesystem::exists(directory / "member.kept-1"), is_damaged);
+    std::filesystem::remove_all(directory);
+  }
 }
 
 }  // namespace
