@@ -24,4 +24,5 @@ Labels were compared as bytes, so a no-break space or a decomposed accent made t
 valid configurations, and dropping the other characters would have merged different racks. ICU's test for confusable strings also
 equates `rack-1` and `rack-l`. The manager therefore compares labels after utf8proc's compatibility decomposition and case folding, and
 stores one spelling in the map, so that every other comparison stays one of bytes. `seamfs init` refuses two spellings. Letters of
-different scripts that look alike, such as Latin and Cyrillic `a`, still differ.
+different scripts that look alike, such as Latin and Cyrillic `a`, still differed, as a review by a model noted. The key now maps the 29 Cyrillic and Greek letters that resemble a Latin one
+(`CyrillicAndGreekHomoglyphsHaveTheLatinKey`). So `rack-α` and `rack-a` are one domain, and other scripts still differ.

@@ -152,8 +152,8 @@ class SpecParser {
     if (spelling != server.failure_domain) {
       table.reject(
           "failure_domain",
-          fmt::format("is {}, which differs from another server's {} only in case, spacing or "
-                      "Unicode encoding; use one spelling for one failure domain",
+          fmt::format("is {}, which differs from another server's {} only in case, spacing, "
+                      "script or Unicode encoding; use one spelling for one failure domain",
                       quote_bytes(server.failure_domain), quote_bytes(spelling)));
     }
     server.data_directories =

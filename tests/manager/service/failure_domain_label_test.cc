@@ -13,6 +13,12 @@ TEST(FailureDomainLabelTest, SpellingsOfOneLabelHaveOneKey) {
   }
 }
 
+TEST(FailureDomainLabelTest, CyrillicAndGreekHomoglyphsHaveTheLatinKey) {
+  for (const char* label : {"r\u0430\u0441k-B", "rack-\u0412", "R\u0391C\u039a-\u0392"}) {
+    EXPECT_EQ(normalize_domain_label(label), normalize_domain_label("rack-b")) << label;
+  }
+}
+
 TEST(FailureDomainLabelTest, DifferentLabelsHaveDifferentKeys) {
   for (const auto& [first, second] : {std::pair<std::string, std::string>{"rack-1", "rack-l"},
                                       {"rack-1-11", "rack-11-1"},
