@@ -19,6 +19,7 @@ struct Arguments {
   uint64_t id = 0;
   std::string new_path;
   std::optional<std::string> time;
+  std::optional<std::string> journal_action;
   bool prints_json = false;
 
   // Returns `path` with a leading slash and no trailing one, or "" for the root.
@@ -92,10 +93,13 @@ Status restore_files(BlockingClient& client, const Arguments& arguments) {
     SEAMFS_RETURN_IF_ERROR(time_ns);
     options.time_ns = *time_ns;
   }
+  if (arguments.journal_action) options.includes_journals = arguments.journal_action == "restore";
   auto events = select_deleted_files(client, arguments);
   SEAMFS_RETURN_IF_ERROR(events);
-  // An entry that --id names is restored even if it is auxiliary.
-  if (arguments.id != 0) events->front().mutable_origin()->clear_is_auxiliary();
+  if (arguments.id != 0) {  // That entry is restored even if it is a journal.
+    events->front().mutable_origin()->clear_is_auxiliary();
+    options.includes_journals = true;
+  }
   return restore_state(client, std::move(*events), options);
 }
 
@@ -147,6 +151,11 @@ void add_event_commands(CLI::App& app) {
   restore
       .add_option("--time", arguments->time,
                   "Restore the state just before this time, such as 2027-01-10T14:30:00Z")
+      ->excludes("--id");
+  restore
+      .add_option("--journals", arguments->journal_action,
+                  "What to do with the files that the command lists as possible journals")
+      ->check(CLI::IsMember({"omit", "restore"}))
       ->excludes("--id");
 }
 

@@ -17,9 +17,21 @@ constexpr auto kMaxPause = std::chrono::seconds(10);
 // One `rm -r` may wait for an absent manager.
 constexpr auto kMaxPauseInProcess = std::chrono::minutes(5);
 
+using ProcessId = std::pair<uint64_t, uint32_t>;  // With its session.
+
+// The latest consecutive deletions of one process.
+struct Removal {
+  const wire::AuditEvent* first = nullptr;
+  int64_t last_creation_time_ns = 0;  // Of the files that the process has created itself.
+  std::set<std::string_view> paths;
+};
+
+ProcessId get_process(const wire::AuditEvent& entry) {
+  return {entry.actor().session(), entry.actor().process_id()};
+}
+
 bool are_in_one_series(const wire::AuditEvent& earlier, const wire::AuditEvent& later) {
-  const bool is_same_process = earlier.actor().session() == later.actor().session() &&
-                               earlier.actor().process_id() == later.actor().process_id();
+  const bool is_same_process = get_process(earlier) == get_process(later);
   const std::chrono::nanoseconds pause(later.time_ns() - earlier.time_ns());
   return pause <= (is_same_process ? kMaxPauseInProcess : kMaxPause);
 }
@@ -57,6 +69,50 @@ std::vector<wire::AuditEvent> select_tree_state(const std::vector<wire::AuditEve
   selected_entries.reserve(entry_by_path.size());
   for (const auto& [path, entry] : entry_by_path) selected_entries.push_back(*entry);
   return selected_entries;
+}
+
+std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditEvent>& entries) {
+  std::vector<wire::AuditEvent> selection =
+      select_tree_state(entries, find_last_series_time_ns(entries));
+  std::map<ProcessId, Removal> removals;
+  std::set<std::string> selected_paths;
+  for (const wire::AuditEvent& entry : selection) {
+    removals.try_emplace(get_process(entry));
+    selected_paths.insert(entry.path());
+  }
+  for (const wire::AuditEvent& entry : std::views::reverse(entries)) {
+    const auto process = removals.find(get_process(entry));
+    if (process == removals.end()) continue;
+    Removal& removal = process->second;
+    if ((removal.first != nullptr && !are_in_one_series(entry, *removal.first)) ||
+        entry.time_ns() <= removal.last_creation_time_ns ||
+        !removal.paths.insert(entry.path()).second) {
+      removals.erase(process);
+      continue;
+    }
+    removal.first = &entry;
+    if (entry.origin().is_deleted_by_creator()) {
+      removal.last_creation_time_ns =
+          std::max(removal.last_creation_time_ns, entry.origin().link_time_ns());
+    }
+    if (selected_paths.insert(entry.path()).second) selection.push_back(entry);
+  }
+  std::ranges::sort(selection, {}, &wire::AuditEvent::path);
+  return selection;
+}
+
+size_t count_adjacent_deletions(const std::vector<wire::AuditEvent>& entries,
+                                const std::vector<wire::AuditEvent>& selection) {
+  std::set<std::string_view> paths;
+  for (const wire::AuditEvent& entry : selection) paths.insert(entry.path());
+  size_t count = 0;
+  const wire::AuditEvent* later = nullptr;
+  for (const wire::AuditEvent& entry : std::views::reverse(entries)) {
+    if (later != nullptr && !are_in_one_series(entry, *later)) break;
+    later = &entry;
+    if (!entry.origin().is_deleted_by_creator() && paths.insert(entry.path()).second) ++count;
+  }
+  return count;
 }
 
 }  // namespace seamfs

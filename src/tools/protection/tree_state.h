@@ -17,4 +17,13 @@ int64_t find_last_series_time_ns(const std::vector<wire::AuditEvent>& entries);
 std::vector<wire::AuditEvent> select_tree_state(const std::vector<wire::AuditEvent>& entries,
                                                 int64_t time_ns);
 
+// Returns the files of the last series of deletions, ordered by path. A process of that series gets
+// all its consecutive deletions undone, also those that precede a file which another has created.
+std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditEvent>& entries);
+
+// Counts the files that `selection` omits although they may belong to the same removal: no pause
+// follows their deletion, their creator did not delete them, and no selected file has their path.
+size_t count_adjacent_deletions(const std::vector<wire::AuditEvent>& entries,
+                                const std::vector<wire::AuditEvent>& selection);
+
 }  // namespace seamfs

@@ -42,6 +42,34 @@ TEST(TreeStateTest, SeriesExcludesFilesThatWereDeletedBeforeAnotherExisted) {
       ElementsAre(4, 5));
 }
 
+TEST(TreeStateTest, RemovalIncludesFilesThatWereDeletedBeforeAnotherProcessCreatedOne) {
+  const Entries entries = {make_entry("a", 1, 2), make_entry("b", 3, 4), make_entry("c", 1, 5)};
+  EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(2, 4, 5));
+  EXPECT_EQ(count_adjacent_deletions(entries, select_last_removal(entries)), 0);
+}
+
+TEST(TreeStateTest, RemovalContinuesAcrossTheDeletionsOfAnotherProcess) {
+  const Entries entries = {make_entry("a", 1, 2), make_entry("status", 1, 3, 2),
+                           make_entry("b", 1, 4), make_entry("status", 5, 6)};
+  EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(2, 4, 6));
+}
+
+TEST(TreeStateTest, RemovalEndsAtTheProcessOwnCreationAndAtARepeatedPath) {
+  Entries entries = {make_entry("a", 1, 2), make_entry("b", 3, 4), make_entry("c", 1, 5)};
+  entries[1].mutable_origin()->set_is_deleted_by_creator(true);
+  EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(4, 5));
+  entries = {make_entry("a", 1, 2), make_entry("b", 1, 3), make_entry("b", 4, 5)};
+  EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(5));
+}
+
+TEST(TreeStateTest, OmittedDeletionsOfOtherProcessesAreCountedUpToAPause) {
+  const Entries entries = {make_entry("a", 1, 2, 1), make_entry("b", 1, 20, 2),
+                           make_entry("c", 1, 21, 3), make_entry("d", 22, 23, 4)};
+  const Entries selection = select_last_removal(entries);
+  EXPECT_THAT(list_ids(selection), ElementsAre(23));
+  EXPECT_EQ(count_adjacent_deletions(entries, selection), 2);
+}
+
 TEST(TreeStateTest, SeriesEndsAtAPause) {
   EXPECT_THAT(list_default_ids({make_entry("a", 1, 10, 1), make_entry("b", 1, 21, 2),
                                 make_entry("c", 1, 31, 3), make_entry("d", 1, 200, 3)}),
