@@ -120,8 +120,55 @@ def test_files_beside_an_open_file_are_restored(cluster, directories):
             (directory / name).write_text(name)
         for name in names:
             (directory / name).unlink()
-    run_restore(cluster, directory)
+    run_restore(cluster, directory, "--journals", "restore")
     assert read_tree(directories[1]) == {"line": ""} | {name: name for name in names}
+
+
+def test_journal_with_an_unusual_name_is_not_restored_unasked(cluster, directories):
+    directory = directories[0]
+    subprocess.run(["sh", "-c", "printf notes >notes"], cwd=directory, check=True)
+    with (directory / "database").open("w"):
+        (directory / "undo.log").write_text("undo")
+        (directory / "undo.log").unlink()
+    (directory / "notes").unlink()
+    result = run_restore(cluster, directory, check=False)
+    assert result.returncode == 1 and "undo.log" in result.stderr
+    assert read_tree(directories[1]) == {"database": ""}
+    run_restore(cluster, directory, "--journals", "omit")
+    assert read_tree(directories[1]) == {"database": "", "notes": "notes"}
+
+
+def create_files(directory, *names):
+    """Uses another process, as a job does that runs beside a removal."""
+    for name in names:
+        subprocess.run(["sh", "-c", 'printf "$0" >"$0"', name], cwd=directory, check=True)
+
+
+def test_removal_beside_a_job_is_restored_completely(cluster, directories):
+    directory = directories[0]
+    create_files(directory, "first", "second")
+    (directory / "first").unlink()
+    create_files(directory, "step")
+    shutil.rmtree(directory)
+    run_restore(cluster, directory)
+    assert read_tree(directories[1]) == {name: name for name in ("first", "second", "step")}
+
+
+def test_restore_fails_if_it_may_omit_a_part_of_the_removal(cluster, directories):
+    directory = directories[0]
+    for name in ("first", "step"):
+        create_files(directory, name)
+        subprocess.run(["rm", directory / name], check=True)
+    first_entry, last_entry = map(
+        json.loads,
+        run_seamfs("trash", "list", cluster.client_file, directory.name, "--json").stdout.split(
+            "\n"
+        )[:2],
+    )
+    is_one_series = last_entry["time_ns"] - first_entry["time_ns"] <= 10 * 10**9
+    assert run_restore(cluster, directory, check=False).returncode == int(is_one_series)
+    run_restore(cluster, directory)
+    assert read_tree(directories[1]) == {"first": "first", "step": "step"}
 
 
 def test_mount_that_sees_no_callers_recognizes_journals(cluster, untraced_mounts, unique_name):

@@ -1,6 +1,22 @@
 seamfs_add_test(scenario_test seamfs_simulation seamfs_api seamfs_admin)
 seamfs_add_rule_test(M5.missing_disks scenario_test
                      MetadataRecoveryTest.MissingDiskThatMayHaveRejoinedItsGroupsIsNamed)
+seamfs_add_rule_test(M3.archive scenario_test LateWitnessTest.LostRevisionIsRecognized)
+seamfs_add_rule_test(M5.damaged_state scenario_test
+                     StateLogDamageTest.FileOfALostTombstoneIsNotServedAsEmpty)
+seamfs_add_rule_test(M5.drain scenario_test
+                     MetadataRecoveryTest.FilesSurviveTheLossOfEtcdAndOfAllDrainedServers)
+seamfs_add_rule_test(M7.restore scenario_test
+                     TrashProofTest.RestoreWaitsUntilTwoServersHaveStoredItsRevision)
+seamfs_add_rule_test(M8.empty scenario_test EmptyFileClaimTest.FalseClaimIsRefused)
+seamfs_add_rule_test(M9.witnesses scenario_test
+                     TrashProofTest.RestoredFileSurvivesAnOldStoreWithHalfOfTheServers)
+seamfs_add_rule_test(M12.unidentified scenario_test
+                     ForeignDiskTest.DiskWithoutAReadableKeyIsNamedWhileOtherDisksServe)
+seamfs_add_rule_test(M12.unidentified_source scenario_test
+                     ForeignDiskTest.RecoveryRefusesADiskWithoutAReadableKey)
+seamfs_add_rule_test(L13.declare scenario_test
+                     SuspensionOverflowTest.TruncateOfItsOwnFileAmongThemStillApplies)
 seamfs_add_rule_test(M6 scenario_test MetadataRecoveryTest.CorruptInodeIsNeitherServedNorBackedUp)
 seamfs_add_rule_test(M7 scenario_test MetadataRecoveryTest.AcknowledgedRenameSurvives)
 seamfs_add_rule_test(M8 scenario_test ProtectionTest.SealSavesAcceptedWritesAndServersRefuseLaterOnes)

@@ -128,13 +128,51 @@ TEST_F(ForeignDiskTest, RecoveryReplacesForeignStoreAndRefusesForeignBackup) {
   }
 }
 
-// The other disk of its server has a higher revision.
+TEST_F(ForeignDiskTest, DiskWithoutAReadableKeyIsNamedWhileOtherDisksServe) {
+  for (const size_t index : {0, 1}) {
+    RecordMap& files = installations.at(1 - index).disks.at(1).metadata_files;
+    const RecordMap intact_files = files;
+    for (const bool is_state_absent : {false, true}) {
+      SCOPED_TRACE(fmt::format("index={} is_state_absent={}", index, is_state_absent));
+      files.at("state").at(8) ^= 1;
+      if (is_state_absent) files.erase("state");
+      start_with_foreign_disk(index, 1);
+      ASSERT_THAT(administrator.get_status().problems(),
+                  Contains(HasSubstr("(\"disk-0\") has an unreadable metadata/state")));
+      ASSERT_OK(cluster.connect_client(0));
+      ASSERT_OK(verify_file("survey", index + 1));
+      EXPECT_FALSE(cluster.get_map().targets.at(1).is_up());
+    }
+    files = intact_files;
+  }
+}
+
+TEST_F(ForeignDiskTest, RecoveryRefusesADiskWithoutAReadableKey) {
+  for (const size_t index : {0, 1}) {
+    Installation installation{{}, installations.at(index).disks};
+    installation.disks[1] = installations.at(1 - index).disks.at(1);
+    installation.disks[1].metadata_files.at("state").at(8) ^= 1;
+    start_installation(std::move(installation));
+    for (const bool accepts_loss : {false, true}) {
+      const auto report = run_recovery({.accepts_loss = accepts_loss});
+      ASSERT_EQ(get_error_code(report), EINVAL);
+      EXPECT_THAT(report.error().message, HasSubstr("file system: disk 0 of server-1."));
+    }
+    cluster.stop_server(1);
+    cluster.run_for(3s);
+    ASSERT_OK(recover_and_reconnect());
+    ASSERT_OK(verify_file("survey", index + 1));
+  }
+}
+
+// The map names its ID. The other disk of its server has a higher revision.
 TEST_F(ForeignDiskTest, DiskWithoutKeyIsWitnessOfItsOwnRevision) {
   const auto get_revision = [this](size_t index) {
     return decode_head(installations.at(index).store.at(keys::kHead))->revision();
   };
   const size_t index = get_revision(0) > get_revision(1) ? 0 : 1;
   installations.at(1 - index).disks.at(0).metadata_files.clear();
+  installations.at(1 - index).disks.at(0).disk_id = installations.at(index).disks.at(0).disk_id;
   start_with_foreign_disk(index, 0);
   EXPECT_THAT(administrator.get_status().problems(), Contains(HasSubstr("server 0 has seen")));
 }

@@ -524,7 +524,8 @@ TEST_F(MetadataRecoveryTest, MembershipFollowsDisksWhenAllMapsAreOld) {
   for (size_t server = 0; server < 6; ++server) {
     edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
   }
-  ASSERT_OK(recover_from_file(backup));
+  EXPECT_EQ(get_error_code(recover_from_file(backup)), EINVAL);  // Nothing names the new disks.
+  ASSERT_OK(recover_and_reconnect({backup, /*accepts_loss=*/true}));
   ASSERT_OK(verify_file("survey", 2));
 }
 
@@ -737,7 +738,8 @@ TEST_F(StripeRecoveryTest, LayoutsAndSetsAreRebuiltFromDisks) {
     edit_metadata_files(server, [](RecordMap& files) { files.clear(); });
   }
 
-  ASSERT_OK(recover_from_file(backup));
+  EXPECT_EQ(get_error_code(recover_from_file(backup)), EINVAL);  // Nothing names the new disks.
+  ASSERT_OK(recover_and_reconnect({backup, /*accepts_loss=*/true}));
   for (const std::string& name : found_names) ASSERT_OK(verify_found_file(name));
   const auto& sets = cluster.get_map().stripe_sets;
   EXPECT_TRUE(sets.at(lost_set.id()).is_retired());

@@ -9,4 +9,14 @@
 - **Fix.** The leader neither purges the trash nor deletes orphans while most servers are silent.
 - **Rejected.** Ignoring the tombstones of that history: the disk has erased the file, and its groups' versions do not show that.
 - **Test.** `ProtectionTest.RestoredFileSurvivesItsExpiryInAnOldStore`.
-- **Limit.** Half of the servers with old or empty disks still let the file expire.
+
+## Half of the servers still let the file expire
+
+- **Found by** a review by a model.
+- **Cause.** A majority is the wrong quorum: a change is on two servers (M7).
+- **Fix.** After a cold start, the head lists the servers whose revisions have not been compared. Nothing expires or gets a tombstone while two are left, or one beside a server with a replaced disk.
+  Status names them and `remove-server`.
+- **Rejected.** Checking in each term: after the loss of two servers or a rack, every failover would stop the freeing of space.
+- **Tests.** `TrashProofTest.RestoredFileSurvivesAnOldStoreWithHalfOfTheServers`, `RemovalOfASilentServerResumesTheExpiry`.
+- **Cost.** With two dead servers and a restart of all managers, deletions free no space until an operator acts.
+- **Limit.** An old store cannot wait for servers that it does not know, or that it has as removed.

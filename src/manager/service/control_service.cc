@@ -74,6 +74,12 @@ Status ControlService::load_record(const KeyValue& record) {
     return load_into(placement_, &PlacementController::load_group, record);
   }
   if (key.starts_with(keys::kLossLimit)) return load_into(losses_, &LossTable::load_limit, record);
+  if (key.starts_with(keys::kMissedTruncation)) {
+    return load_into(suspensions_, &SuspensionTable::load_truncation, record);
+  }
+  if (key.starts_with(keys::kSkippedRevisions)) {
+    return load_into(revision_archive_, &SkippedRevisionArchive::load_range, record);
+  }
   if (key.starts_with(keys::kStripeSet)) {
     return load_into(placement_, &PlacementController::load_stripe_set, record);
   }
@@ -117,7 +123,11 @@ void ControlService::start(bool is_warm) {
   inodes_.create_root_if_absent();
   inodes_.get_projects().compute_totals();
   inode_leases_.start(sessions_.list_renewed_sessions(add_drift_margin(kInodeLeaseValidity)));
-  if (is_warm) sessions_.resume_timers();
+  if (is_warm) {
+    sessions_.resume_timers();
+  } else {
+    witnesses_.handle_cold_start();
+  }
   writers_.load_silent_writers();
 }
 
@@ -147,6 +157,7 @@ Status ControlService::execute_request(const Request& request) {
     case ManagerRequest::kNamespaceRequest:
       return execute_namespace_request(request);
     case ManagerRequest::kHeartbeat:
+      witnesses_.record_heartbeat(message.heartbeat());
       return registration_.handle_heartbeat(request);
     case ManagerRequest::kFailureReport:
     case ManagerRequest::kPerformanceReport:
@@ -244,17 +255,24 @@ void ControlService::check_timeouts() {
   session_service_.check_timeouts();
   losses_.save_changes();
   results_.collect_garbage();
+  suspensions_.collect_garbage();
   inode_leases_.erase_expired_entries();
   reservations_.advance_measurement();
   trash_measurer_.advance_measurement();
   overwrite_auditor_.append_events();
-  // A silent majority may know of a restore that this store lacks, and a tombstone is final (M9).
-  if (!isolation_.can_judge_peers() && SEAMFS_RULE("M9.minority")) return;
+  witnesses_.update_witnesses();
+  // Silent servers may know of a restore that this store lacks, and a tombstone is final (M9).
+  if ((!isolation_.can_judge_peers() ||
+       (!witnesses_.is_state_confirmed() && SEAMFS_RULE("M9.witnesses"))) &&
+      SEAMFS_RULE("M9.minority")) {
+    return;
+  }
   trash_purger_.purge_due_files();
   inodes_.collect_garbage();
 }
 
 void ControlService::complete_batch() {
+  revision_archive_.archive_ranges();
   failures_.apply_reports();
   placement_.update_groups();
   truncations_.advance_truncations();
@@ -325,6 +343,7 @@ Status ControlService::execute_namespace_request(const Request& request) {
     if (reply.has_inode()) {
       SEAMFS_RETURN_IF_ERROR(access_.prepare_inode(request, *reply.mutable_inode()));
     }
+    if (request.message.namespace_request().has_restored_id()) state_.record_restore();
     state_.respond_after_backup(caller, reply);
     return {};
   }
@@ -371,6 +390,7 @@ Status ControlService::execute_namespace_request(const Request& request) {
   }
   if (reply->is_created() || call.has_restored_id())
     quota_meter_.handle_change(reply->inode().id());
+  if (call.has_restored_id()) state_.record_restore();
   if (call.has_reserve()) quota_meter_.handle_change(call.inode());
   reply->set_is_admin(call.actor().is_admin());
   if (reply->is_created() || call.has_remove() || call.has_rename() || call.has_set_attributes() ||
@@ -421,7 +441,7 @@ void ControlService::extend_reply(const Request& request, wire::NamespaceReply& 
   const bool is_regular = S_ISREG(reply.inode().mode());
   if (call.declares_file() && is_regular && open_files_.try_declare_file(session, inode)) {
     reply.set_is_declared(true);
-    quota_meter_.handle_declaration(inode);
+    handle_declaration(inode);
     reply.set_has_data_leases(!reply.is_created() &&
                               inode_leases_.may_have_data_leases(inode, session));
   }
@@ -480,7 +500,7 @@ Status ControlService::declare_files(const Request& request) {
   SEAMFS_RETURN_IF_ERROR(access_.check_declaration(request));
   SEAMFS_RETURN_IF_ERROR(open_files_.declare_files(request));
   const wire::DeclareFiles& files = request.message.declare_files();
-  for (const InodeId inode : files.opened_inodes()) quota_meter_.handle_declaration(inode);
+  for (const InodeId inode : files.opened_inodes()) handle_declaration(inode);
   wire::ManagerResponse response;
   // The pages repeat earlier declarations.
   if (!files.is_last_page() && files.opened_inodes_size() == 1) {
@@ -489,6 +509,11 @@ Status ControlService::declare_files(const Request& request) {
   }
   state_.respond(request.get_caller(), std::move(response));
   return {};
+}
+
+void ControlService::handle_declaration(InodeId inode) {
+  quota_meter_.handle_declaration(inode);
+  empty_files_.handle_declaration(inode);
 }
 
 Result<wire::NamespaceReply> ControlService::execute_namespace_call(const NamespaceRequest& call) {

@@ -13,8 +13,10 @@
 #include "manager/service/servers/server_registration.h"
 #include "manager/service/servers/status_reporter.h"
 #include "manager/service/servers/stripe_repair_table.h"
+#include "manager/service/servers/witness_tracker.h"
 #include "manager/service/sessions/session_service.h"
 #include "manager/service/sessions/writer_table.h"
+#include "manager/service/storage/skipped_revision_archive.h"
 
 namespace seamfs {
 
@@ -26,6 +28,7 @@ class ControlService {
       : state_(state),
         reservations_(state, disks, servers_, open_files_, inodes_),
         trash_measurer_(state, disks, open_files_, trash_),
+        empty_files_(state, disks),
         truncations_(state, disks, inodes_, results_, sessions_, suspensions_, reservations_),
         quota_meter_(state, disks, open_files_, inodes_, reservations_, truncations_) {}
 
@@ -44,7 +47,11 @@ class ControlService {
   // True if a request that failed with kLeaseConflict may succeed now.
   [[nodiscard]] bool take_lease_progress() { return inode_leases_.take_progress(); }
 
+  [[nodiscard]] const SkippedRevisionArchive& get_revision_archive() const {
+    return revision_archive_;
+  }
   [[nodiscard]] const IsolationDetector& get_isolation() const { return isolation_; }
+  [[nodiscard]] const WitnessTracker& get_witnesses() const { return witnesses_; }
   [[nodiscard]] const ServerRegistration& get_registration() const { return registration_; }
   [[nodiscard]] const StatusReporter& get_status_reporter() const { return status_reporter_; }
   [[nodiscard]] const SessionService& get_sessions() const { return session_service_; }
@@ -60,6 +67,7 @@ class ControlService {
   Status execute_admin_request(const wire::ManagerRequest& message);
   Status execute_namespace_request(const Request& request);
   Status declare_files(const Request& request);
+  void handle_declaration(InodeId inode);
   Result<wire::SessionList> list_sessions(const Request& request);
   // Returns false if the call is no listing of which the sender may see only a part.
   Result<bool> try_restricted_listing(const Request& request);
@@ -71,8 +79,10 @@ class ControlService {
   Result<wire::NamespaceReply> execute_inode_call(const wire::NamespaceRequest& call);
 
   ControlState& state_;
+  SkippedRevisionArchive revision_archive_{state_};
   ServerRegistry servers_{state_};
   IsolationDetector isolation_{state_, servers_};
+  WitnessTracker witnesses_{state_};
   FailureController failures_{state_, servers_, isolation_};
   PlacementController placement_{state_, servers_, failures_.get_detector()};
   ServerRegistration registration_{state_, servers_, failures_, placement_};
@@ -93,7 +103,8 @@ class ControlService {
   TrashTable trash_{state_, inodes_};
   TrashMeasurer trash_measurer_;
   TrashPurger trash_purger_{state_, servers_, stripe_repairs_, open_files_, reservations_, trash_};
-  DirectoryTree directories_{state_, inodes_, trash_, open_files_, reservations_};
+  EmptyFileChecker empty_files_;
+  DirectoryTree directories_{state_, inodes_, trash_, open_files_, reservations_, empty_files_};
   TruncationTable truncations_;
   QuotaMeter quota_meter_;
   QuotaService quotas_{state_, inodes_, reservations_, quota_meter_};

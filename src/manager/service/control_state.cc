@@ -31,7 +31,11 @@ ControlState::ControlState(const ManagerContext& manager_context, Committer& com
 
 void ControlState::advance_active_time() {
   const TimePoint now = context.runtime.get_time();
+  const auto previous_time = std::chrono::floor<std::chrono::milliseconds>(active_time_);
   active_time_ += std::min(now - std::exchange(last_advance_time_, now), kMaxStepInterval);
+  if (!head.is_serving() || head.last_trashed_event() == 0) return;
+  const auto step = std::chrono::floor<std::chrono::milliseconds>(active_time_) - previous_time;
+  head.set_service_time_ms(head.service_time_ms() + step.count());
 }
 
 bool ControlState::load_record(KeyValue& record) {
@@ -148,7 +152,14 @@ void ControlState::respond_after_backup(Caller caller, const wire::NamespaceRepl
                               .awaits_backup = SEAMFS_RULE("M7")});
 }
 
-void ControlState::confirm_backup(Revision revision) {
+void ControlState::record_restore() {
+  mark_changed();
+  if (SEAMFS_RULE("M7.restore")) last_restore_revision_ = get_next_revision();
+}
+
+void ControlState::confirm_backup(Revision revision, Revision redundant_revision) {
+  if (redundant_revision < last_restore_revision_)
+    revision = std::min(revision, redundant_revision);
   backup_revision_ = std::max(backup_revision_, revision);
   auto& responses = responses_after_backup_;
   for (; !responses.empty() && responses.front().first <= backup_revision_; responses.pop_front()) {

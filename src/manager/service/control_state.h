@@ -69,6 +69,7 @@ class ControlState {
   // the runtime's clock, and skips pauses of this process and waits for the store, so that they
   // never count against a peer.
   [[nodiscard]] TimePoint get_active_time() const { return active_time_; }
+  // Also advances Head.service_time_ms.
   void advance_active_time();
 
   // Takes one of the records that a leader loads at the start, and removes its checksum. Returns
@@ -118,8 +119,12 @@ class ControlState {
   void respond_with_error(Caller caller, const Error& error);
   // For a call that changed the namespace. Also waits for confirm_backup() (M7).
   void respond_after_backup(Caller caller, const wire::NamespaceReply& reply);
-  // A recovery will have the changes up to `revision`, or know that it lacks some.
-  void confirm_backup(Revision revision);
+  // Makes the open batch's responses also wait until two servers have stored its revision, so that
+  // a recovery without one server can tell that its source has every restore.
+  void record_restore();
+  // A recovery will have the changes up to `revision`, or know that it lacks some. Two servers have
+  // stored `redundant_revision`.
+  void confirm_backup(Revision revision, Revision redundant_revision);
   // Returns the newest revision for which a response waits, or 0.
   [[nodiscard]] Revision get_awaited_backup_revision() const;
   // Precedes a server's respond_with_grant(). See MapPublisher::prepare_server().
@@ -185,6 +190,7 @@ class ControlState {
   std::optional<Error> corruption_;
   std::deque<std::pair<Revision, Response>> responses_after_backup_;
   Revision backup_revision_ = 0;
+  Revision last_restore_revision_ = 0;
   std::vector<std::weak_ptr<RecordMap>> write_trackers_;
   TimePoint active_time_;
   TimePoint last_advance_time_;

@@ -2,6 +2,7 @@
 
 #include "manager/service/format_1_groups.h"
 #include "shared/common/escape.h"
+#include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
 namespace seamfs {
@@ -11,7 +12,12 @@ using namespace std::chrono_literals;
 
 constexpr Duration kContactTimeout = 2s;
 constexpr Duration kCommandTimeout = 10s;
-constexpr const char* kForeignDiskReason = "holds the data of another installation";
+
+const char* describe_exclusion(const wire::TargetReport& report) {
+  return report.has_unidentified_data()
+             ? "has an unreadable metadata/state, and may hold the data of another installation"
+             : "holds the data of another installation";
+}
 
 }  // namespace
 
@@ -43,6 +49,7 @@ void DiskClient::record_heartbeat(const Request& request, bool is_duplicate) {
     disk.target.set_host(heartbeat.host());
     disk.directory = report.directory();
     disk.is_foreign = is_foreign(heartbeat.server(), report);
+    disk.exclusion_reason = describe_exclusion(report);
   }
 }
 
@@ -50,32 +57,34 @@ bool DiskClient::is_foreign(ServerId server, const wire::TargetReport& report) c
   // A store without groups may have lost them, which the revision check decides.
   if (state_.map.groups.empty()) return false;
   if (report.revision_key() != 0) return report.revision_key() != state_.head.revision_key();
-  // Format 1 stored no key.
-  return report.seen_revision() != 0 && matches_disk(0, report.disk_id()) &&
-         !may_refer_to_format_1_disk(state_.map, server, report.disk_id());
+  // Without a key, which format 1 never stored, only the map's record of the disk identifies it.
+  const bool is_used_format_1 = report.seen_revision() != 0 && matches_disk(0, report.disk_id());
+  return (is_used_format_1 ||
+          (report.has_unidentified_data() && SEAMFS_RULE("M12.unidentified"))) &&
+         !may_refer_to_disk(state_.map, server, report.disk_id());
 }
 
 Status DiskClient::exclude_foreign_disks(wire::ServerHeartbeat& heartbeat) const {
-  std::optional<std::string> foreign_directory;
+  const wire::TargetReport* foreign_report = nullptr;
   Revision seen_revision = 0;
   for (wire::TargetReport& report : *heartbeat.mutable_targets()) {
     if (is_foreign(heartbeat.server(), report)) {
-      foreign_directory = report.directory();
+      foreign_report = &report;
       report.set_state(wire::TargetReport::FAILED);
-      report.set_failure(fmt::format("it {}", kForeignDiskReason));
+      report.set_failure(fmt::format("it {}", describe_exclusion(report)));
       report.clear_seen_revision();
     }
     seen_revision = std::max(seen_revision, report.seen_revision());
   }
-  if (!foreign_directory) return {};
+  if (foreign_report == nullptr) return {};
   heartbeat.set_newest_seen_revision(seen_revision);
   if (std::ranges::count(heartbeat.targets(), wire::TargetReport::RUNNING,
                          &wire::TargetReport::state) != 0) {
     return {};
   }
   // With this store's map, the process could not take part in a recovery of its own installation.
-  return make_error(EXDEV, "data directory {} {}", quote_bytes(*foreign_directory),
-                    kForeignDiskReason);
+  return make_error(EXDEV, "data directory {} {}", quote_bytes(foreign_report->directory()),
+                    describe_exclusion(*foreign_report));
 }
 
 std::map<TargetId, DiskClient::Disk> DiskClient::list_disks(bool includes_foreign) const {
@@ -111,7 +120,7 @@ void DiskClient::fill_status(wire::ClusterStatus& status) const {
     status.add_problems(
         fmt::format("{} ({}) {} than etcd, so it is not used: see \"Disks of another "
                     "installation\" in docs/troubleshooting.md",
-                    describe_disk(id), quote_bytes(disk.directory), kForeignDiskReason));
+                    describe_disk(id), quote_bytes(disk.directory), disk.exclusion_reason));
   }
 }
 

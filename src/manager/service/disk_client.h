@@ -16,7 +16,8 @@ class DiskClient {
     uint64_t process_nonce = 0;
     wire::Target target;  // Only the identifiers, the address and the host.
     std::string directory;
-    bool is_foreign = false;  // It holds the data of another installation than the store (M12).
+    bool is_foreign = false;  // It may hold the data of another installation than the store (M12).
+    std::string_view exclusion_reason;  // With is_foreign.
   };
 
   explicit DiskClient(ControlState& state) : state_(state) {}

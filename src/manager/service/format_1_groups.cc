@@ -61,10 +61,10 @@ std::vector<wire::Group> locate_format_1_members(const ClusterMap& map,
   return changes;
 }
 
-bool may_refer_to_format_1_disk(const ClusterMap& map, ServerId server, DiskId disk_id) {
+bool may_refer_to_disk(const ClusterMap& map, ServerId server, DiskId disk_id) {
   const auto may_refer = [&](TargetId target, DiskId recorded) {
     return get_server_id(target) == server &&
-           (matches_disk(recorded, disk_id) || recorded == kAbsentDiskId);
+           matches_disk(recorded == kAbsentDiskId ? 0 : recorded, disk_id);
   };
   for (const auto& [id, target] : map.targets) {
     if (may_refer(id, target.disk_id())) return true;

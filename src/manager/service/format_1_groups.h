@@ -15,7 +15,7 @@ std::vector<wire::Group> locate_format_1_members(const ClusterMap& map,
                                                  const wire::ServerHeartbeat& heartbeat,
                                                  uint64_t max_incarnation, Revision revision);
 
-// True if a target or member of `server` may refer to the format 1 disk with `disk_id`.
-bool may_refer_to_format_1_disk(const ClusterMap& map, ServerId server, DiskId disk_id);
+// True if a target or member of `server` names `disk_id`, or may stand for it since format 1.
+bool may_refer_to_disk(const ClusterMap& map, ServerId server, DiskId disk_id);
 
 }  // namespace seamfs

@@ -236,6 +236,10 @@ Status Leader::dispatch_request(const Request& request) {
 void Leader::check_heartbeat(const wire::ServerHeartbeat& heartbeat) {
   // A newer leader also explains a higher revision. Then the next transaction ends this term.
   refuse_service(RevisionCheck::check_heartbeat(heartbeat, state_.head, state_.map));
+  if (const auto& archive = service_.get_revision_archive(); archive.is_needed_for(heartbeat)) {
+    refuse_service(
+        RevisionCheck::check_heartbeat(heartbeat, archive.make_complete_head(), state_.map));
+  }
   if (state_.head.is_serving()) return backup_.record_heartbeat(heartbeat);
   for (const wire::TargetReport& report : heartbeat.targets()) {
     const TargetId target = make_target_id(heartbeat.server(), report.disk_index());
@@ -273,6 +277,7 @@ void Leader::respond_with_status(Caller caller) {
     status.add_problems(refusal_->message);
   } else if (state_.head.is_serving()) {
     service_.get_status_reporter().fill_status(status);
+    service_.get_witnesses().fill_status(status);
     service_.get_sessions().fill_status(status);
     service_.get_writers().fill_status(status);
     service_.get_losses().fill_status(status);

@@ -61,7 +61,7 @@ class Leader {
   ControlService service_;
   MetadataBackupService backup_{state_, disks_};
   RecordScrubber scrubber_{state_};
-  RecoveryService recovery_{state_, disks_};
+  RecoveryService recovery_{state_, disks_, service_.get_revision_archive()};
   RevisionCheck revision_check_;
   std::optional<Error> refusal_;
 

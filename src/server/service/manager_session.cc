@@ -50,6 +50,7 @@ void ManagerSession::send_heartbeat() {
   report.set_seen_revision(store_.get_seen_revision());
   report.set_durable_seen_revision(store_.get_durable_seen_revision());
   report.set_revision_key(metadata_replica_.get_revision_key());
+  report.set_has_unidentified_data(metadata_replica_.has_unidentified_data());
   if (map_.revision == 0) {
     for (const GroupId group : store_.list_groups()) report.add_stored_groups(group);
   }

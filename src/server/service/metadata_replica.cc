@@ -69,6 +69,11 @@ uint64_t MetadataReplica::get_revision_key() const {
                                                           : grant_.revision_key();
 }
 
+bool MetadataReplica::has_unidentified_data() const {
+  return map_.groups.empty() && stored_revision_key_ == 0 &&
+         (!store_.list_groups().empty() || !store_.list_stripe_sets().empty());
+}
+
 void MetadataReplica::save_state(Task on_saved) {
   if (on_saved) save_waiters_.push_back(std::move(on_saved));
   is_save_due_ = true;
@@ -205,7 +210,7 @@ void MetadataReplica::read_backup(uint64_t id, uint64_t offset) {
                                         });
 }
 
-// An unreadable file counts as absent, because other disks have copies.
+// An unreadable backup counts as absent: the disk's seen revision shows if it was the newest.
 void MetadataReplica::describe_disk(uint64_t id) {
   log_->read_state([this, id](StoredState stored) {
     store_.get_metadata_files().read_file(
@@ -231,6 +236,8 @@ wire::DiskDescription MetadataReplica::describe_state(const StoredState& stored)
     *description.mutable_state() = description.is_state_live() ? make_counters() : stored.counters;
     *description.mutable_state()->mutable_map() = map.make_snapshot();
   }
+  description.set_is_state_damaged(!description.is_state_live() &&
+                                   (stored.is_damaged || has_unidentified_data()));
   described_files_ = map.files;
   *description.mutable_file_digests() = map.files.list_section_digests();
   description.set_seen_revision(std::max(store_.get_seen_revision(), map.get_witnessed_revision()));

@@ -20,10 +20,11 @@ class MetadataReplica {
   MetadataReplica(Runtime& runtime, Store& store, const ClusterMap& map,
                   std::function<void(wire::ManagerRequest)> send_to_manager);
 
-  // Precedes the first heartbeat. An unreadable file counts as absent.
+  // Precedes the first heartbeat.
   void load_revision_key(Task on_loaded);
   // As in wire::TargetReport.
   [[nodiscard]] uint64_t get_revision_key() const;
+  [[nodiscard]] bool has_unidentified_data() const;  // Likewise.
   // Returns the scrub generation that the previous process saved, if any.
   [[nodiscard]] std::optional<uint64_t> get_stored_scrub_generation() const {
     return stored_scrub_generation_;

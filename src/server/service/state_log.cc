@@ -1,5 +1,7 @@
 #include "server/service/state_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include "shared/cluster/checksummed_frame.h"
 #include "shared/protocol/control.pb.h"
 
@@ -14,6 +16,7 @@ constexpr size_t kRewriteStepBytes = kMiB;
 }  // namespace
 
 StoredState parse_state_file(std::string_view file) {
+  const bool is_empty = file.empty();
   StoredState state;
   for (wire::SavedState frame; decode_checksummed_frame(file, frame);) {
     state.map.apply_update(frame.map());
@@ -27,15 +30,22 @@ StoredState parse_state_file(std::string_view file) {
     }
     break;
   }
-  if (state.map.revision == 0) return {};
+  if (state.map.revision == 0) return {.is_damaged = !is_empty};
+  state.is_damaged = !file.empty();
   return state;
 }
 
 void StateLog::read_state(std::move_only_function<void(StoredState)> callback) {
-  files_.read_file(kStateName, 0, UINT64_MAX,
-                   [callback = std::move(callback)](const Result<std::string>& file) mutable {
-                     callback(file ? parse_state_file(*file) : StoredState());
-                   });
+  files_.read_file(
+      kStateName, 0, UINT64_MAX,
+      [callback = std::move(callback)](const Result<std::string>& file) mutable {
+        StoredState state = file ? parse_state_file(*file) : StoredState{.is_damaged = true};
+        if (state.is_damaged) {
+          spdlog::warn("metadata/state is unreadable after revision={}: {}", state.map.revision,
+                       file ? "a frame is torn or corrupt" : file.error().message);
+        }
+        callback(std::move(state));
+      });
 }
 
 void StateLog::record_update(const wire::MapUpdate& update) {

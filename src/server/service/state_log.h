@@ -13,6 +13,8 @@ namespace seamfs::server {
 struct StoredState {
   ClusterMap map;             // Its revision is 0 if the file is absent or unreadable.
   wire::SavedState counters;  // Without the map.
+  // A part of the file is unreadable, and may have held a newer map. A torn write looks the same.
+  bool is_damaged = false;
 };
 
 // Applies the frames of `file` up to the first that is torn or corrupt. Accepts every format.
@@ -26,7 +28,6 @@ class StateLog {
  public:
   StateLog(MetadataFiles& files, const ClusterMap& map) : files_(files), map_(map) {}
 
-  // An unreadable file counts as absent.
   void read_state(std::move_only_function<void(StoredState)> callback);
   // Must be told of every update that the map has applied.
   void record_update(const wire::MapUpdate& update);

@@ -104,6 +104,22 @@ void print_report(const wire::RecoveryReport& report) {
     fmt::print("{} files without a name are in /{}.\n", report.found_file_count(),
                report.lost_and_found_name());
   }
+  if (report.revived_file_count() != 0) {
+    fmt::print(
+        "{} of them are from the trash, because the backup may lack their restore. They no longer "
+        "expire: delete them again, or move them back.\n",
+        report.revived_file_count());
+  }
+  for (const TargetId target : report.damaged_state_targets()) {
+    fmt::print("Damaged: metadata/state on disk {} of server-{} may have recorded deletions.\n",
+               get_disk_index(target), get_server_id(target));
+  }
+  if (report.unverified_file_count() != 0) {
+    fmt::print(
+        "{} files may have been deleted, so their sizes and holes fail with EIO. `seamfs status` "
+        "lists them.\n",
+        report.unverified_file_count());
+  }
   for (const TargetId target : report.missing_targets()) {
     fmt::print("Missing: disk {} of server-{}. `seamfs status` shows whether data waits for it.\n",
                get_disk_index(target), get_server_id(target));

@@ -13,10 +13,9 @@
 namespace seamfs {
 namespace {
 
-std::string get_state(bool is_up, bool is_out, bool is_draining, bool is_slow,
-                      size_t membership_count) {
+std::string get_state(bool is_up, bool is_out, bool is_draining, bool is_slow, bool is_needed) {
   if (!is_up) return is_out ? "out" : "down";
-  if (is_draining) return membership_count == 0 ? "drained" : "draining";
+  if (is_draining) return is_needed ? "draining" : "drained";
   return is_slow ? "slow" : "up";
 }
 
@@ -130,7 +129,8 @@ void assess_server(ServerHealth& server, Health& health) {
                     health);
   }
   server.state =
-      get_state(is_up, is_out, is_draining, is_slow, server.group_count + server.stripe_set_count);
+      get_state(is_up, is_out, is_draining, is_slow,
+                server.group_count + server.stripe_set_count != 0 || health.lacks_backup_copies);
   if (server.state == "down" && !is_draining) {
     const bool is_awaited = std::ranges::any_of(server.disks, &DiskHealth::is_awaited);
     health.problems.push_back(fmt::format("{} is down. Read its log and restart it. {}", name,
@@ -144,6 +144,7 @@ Health assess_health(const wire::ClusterStatus& status) {
   ClusterMap map;
   map.apply_update(status.map());
   Health health{.group_count = map.groups.size()};
+  health.lacks_backup_copies = lacks_backup_copies(status);
   health.problems.assign(status.problems().begin(), status.problems().end());
   health.warnings.assign(status.warnings().begin(), status.warnings().end());
   health.notes.assign(status.notes().begin(), status.notes().end());
@@ -192,8 +193,9 @@ Health assess_health(const wire::ClusterStatus& status) {
   }
   for (auto& [id, disk] : disks) {
     const wire::Target& target = disk.target;
-    disk.state = get_state(target.is_up(), target.is_out(), target.is_draining(),
-                           target.has_slowness(), disk.group_count + disk.stripe_set_count);
+    disk.state =
+        get_state(target.is_up(), target.is_out(), target.is_draining(), target.has_slowness(),
+                  disk.group_count + disk.stripe_set_count != 0 || health.lacks_backup_copies);
     health.servers[get_server_id(id)].disks.push_back(std::move(disk));
   }
   for (auto& [id, server] : health.servers) assess_server(server, health);

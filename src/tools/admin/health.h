@@ -40,6 +40,7 @@ struct Health {
   bool is_fully_replicated = false;
   bool has_differing_replicas = false;
   bool has_accepted_stripe_loss = false;
+  bool lacks_backup_copies = false;  // Of the metadata, on the disks that are not draining.
   size_t group_count = 0;
   size_t degraded_group_count = 0;
   size_t moving_group_count = 0;  // Fully replicated, and being copied to another server.

@@ -6,6 +6,19 @@
 
 namespace seamfs {
 
+bool lacks_backup_copies(const wire::ClusterStatus& status) {
+  std::set<std::string_view> remaining_domains;
+  std::set<std::string_view> backup_domains;
+  for (const wire::Target& target : status.map().targets()) {
+    if (!target.is_up() || target.is_draining()) continue;
+    remaining_domains.insert(target.host());
+    if (std::ranges::count(status.backup_targets(), target.id()) != 0) {
+      backup_domains.insert(target.host());
+    }
+  }
+  return backup_domains.size() < std::clamp<size_t>(remaining_domains.size(), 1, kReplicaCount);
+}
+
 Status check_drain(const Health& health, const std::set<TargetId>& new_targets) {
   std::set<std::string> remaining_domains;
   uint64_t available_bytes = 0;
@@ -67,7 +80,7 @@ Result<bool> is_drain_complete(const Health& health, const std::set<TargetId>& t
                       "the manager no longer knows of this drain: do not stop the server, and run "
                       "`seamfs status`");
   }
-  if (membership_count == 0) return health.is_serving;
+  if (membership_count == 0) return health.is_serving && !health.lacks_backup_copies;
   SEAMFS_RETURN_IF_ERROR(check_drain(health));
   return false;
 }
@@ -116,6 +129,11 @@ void assess_maintenance(Health& health) {
                       "Read its log and "
                       "restart it, or retire it with `seamfs remove-server ADMIN_FILE {0}`.",
                       id, entry.address()));
+    }
+    if (server.state == "draining" && server.group_count + server.stripe_set_count == 0) {
+      health.notes.push_back(fmt::format(
+          "server-{} is drained once the other servers have {} copies of the metadata backup.", id,
+          kReplicaCount));
     }
     if (entry.maintenance_end_s() != 0) {
       health.notes.push_back(

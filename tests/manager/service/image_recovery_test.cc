@@ -44,5 +44,27 @@ TEST_F(ImageRecoveryTest, KeepsSkippedRevisionsThatOnlyStoreRecords) {
   expect_refusal_of_unseen_revisions();
 }
 
+TEST_F(ImageRecoveryTest, ForgetsNoUnlistedDiskUntilItIsPresent) {
+  constexpr TargetId kDiskCount = 300;
+  MetadataImage image;
+  image.head.set_revision(100);
+  wire::Group group;
+  for (TargetId id = 1; id <= kDiskCount; ++id) {
+    wire::Member& member = *group.add_in_sync();
+    member.set_target(id);
+    member.set_disk_id(id);
+  }
+  image.put_record(keys::make_key(keys::kGroup, 0), group);
+  for (const DiskId id : {1000, 1002})
+    image.head.mutable_last_recovery()->add_unlisted_disk_ids(id);
+  inventory.disks[0].disk.target.set_disk_id(1000);
+  simulation::Simulation simulation(1);
+  recover_image(inventory, {}, simulation.add_node("manager", Role::kManager).get_runtime(),
+                store_head, image);
+  const auto& disk_ids = image.head.last_recovery().unlisted_disk_ids();
+  ASSERT_EQ(disk_ids.size(), kDiskCount + 1);
+  EXPECT_EQ(*disk_ids.rbegin(), 1002);
+}
+
 }  // namespace
 }  // namespace seamfs

@@ -1,5 +1,7 @@
 #include "manager/service/files/auxiliary_files.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <array>
 
@@ -25,6 +27,28 @@ bool extends_name(std::string_view name, std::string_view main_name) {
          kSeparators.contains(name[main_name.size()]);
 }
 
+// Returns how the caller has open those files of the request's directory whose names are selected.
+Result<MainFileAccess> find_open_file_access(
+    InodeTable& inodes, const wire::NamespaceRequest& request,
+    absl::FunctionRef<bool(std::string_view)> is_selected) {
+  const auto is_selected_link = [&](const InodeLink& link) {
+    return link.directory() == request.inode() && is_selected(link.name());
+  };
+  MainFileAccess access = MainFileAccess::kNone;
+  Status status;  // The loop continues after a cache miss, so that one read fetches all records.
+  for (const auto& file : request.remove().open_files()) {
+    const auto record = inodes.find_inode(file.inode());
+    if (!record) {
+      if (record.error().code == kCacheMiss) status = std::unexpected(record.error());
+    } else if (std::ranges::any_of(list_links(*record), is_selected_link)) {
+      access =
+          std::max(access, file.is_writable() ? MainFileAccess::kWrite : MainFileAccess::kRead);
+    }
+  }
+  SEAMFS_RETURN_IF_ERROR(status);
+  return access;
+}
+
 }  // namespace
 
 std::string_view get_database_name(std::string_view name) {
@@ -44,22 +68,15 @@ Result<MainFileAccess> find_main_file_access(InodeTable& inodes,
                       kMaxReportedOpenFiles);
   }
   if (!has_auxiliary_suffix(request.name())) return MainFileAccess::kNone;
-  const auto is_main_name = [&](const InodeLink& link) {
-    return link.directory() == request.inode() && extends_name(request.name(), link.name());
-  };
-  MainFileAccess access = MainFileAccess::kNone;
-  Status status;  // The loop continues after a cache miss, so that one read fetches all records.
-  for (const auto& file : open_files) {
-    const auto record = inodes.find_inode(file.inode());
-    if (!record) {
-      if (record.error().code == kCacheMiss) status = std::unexpected(record.error());
-    } else if (std::ranges::any_of(list_links(*record), is_main_name)) {
-      access =
-          std::max(access, file.is_writable() ? MainFileAccess::kWrite : MainFileAccess::kRead);
-    }
-  }
-  SEAMFS_RETURN_IF_ERROR(status);
-  return access;
+  return find_open_file_access(inodes, request, [&request](std::string_view name) {
+    return extends_name(request.name(), name);
+  });
+}
+
+Result<MainFileAccess> find_sibling_access(InodeTable& inodes,
+                                           const wire::NamespaceRequest& request) {
+  return find_open_file_access(
+      inodes, request, [&request](std::string_view name) { return name != request.name(); });
 }
 
 }  // namespace seamfs

@@ -14,5 +14,8 @@ std::string_view get_database_name(std::string_view name);
 // Returns how the caller of the removal `request` has the main file open. May fail with kCacheMiss.
 Result<MainFileAccess> find_main_file_access(InodeTable& inodes,
                                              const wire::NamespaceRequest& request);
+// As find_main_file_access(), for any other file of the directory.
+Result<MainFileAccess> find_sibling_access(InodeTable& inodes,
+                                           const wire::NamespaceRequest& request);
 
 }  // namespace seamfs

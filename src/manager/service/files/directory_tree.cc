@@ -192,7 +192,7 @@ Result<wire::NamespaceReply> DirectoryTree::create(const wire::NamespaceRequest&
   }
   inode.set_is_protected(parent.is_protected() && (S_ISREG(inode.mode()) || S_ISDIR(inode.mode())));
   if (inode.is_protected()) inodes_.set_mark(inode.id(), wire::InodeMark::PROTECTED, true);
-  if (inode.is_protected() || !get_database_name(request.name()).empty()) {
+  if (inode.is_protected() || (S_ISREG(inode.mode()) && request.actor().process_id() != 0)) {
     record.set_creator_session(request.actor().session());
     record.set_creator_process_id(request.actor().process_id());
   }
@@ -244,9 +244,11 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   if (!entry->target->other_links().empty()) {
     // Like a rename, which protection allows, this leaves the file with a name.
     SEAMFS_RETURN_IF_ERROR(check_unsealed(*entry->target));
-  } else if (!is_exempt_from_protection(request, *entry->target,
-                                        *main_file_access != MainFileAccess::kNone)) {
-    SEAMFS_RETURN_IF_ERROR(check_unprotected(*entry->target));
+  } else if (const Status status = check_unprotected(*entry->target); !status) {
+    const auto is_exempt = is_exempt_from_protection(request, *entry->target,
+                                                     *main_file_access != MainFileAccess::kNone);
+    SEAMFS_RETURN_IF_ERROR(is_exempt);
+    if (!*is_exempt) return std::unexpected(status.error());
   }
   SEAMFS_RETURN_IF_ERROR(check_expected_inode(inodes_, entry->target->inode().id(),
                                               request.remove().expected_inode()));
@@ -255,6 +257,13 @@ Result<wire::NamespaceReply> DirectoryTree::remove(const wire::NamespaceRequest&
   auto origin = trash_.find_origin(*entry->target, entry->directory, entry->name);
   SEAMFS_RETURN_IF_ERROR(origin);
   origin->set_is_auxiliary(*main_file_access == MainFileAccess::kWrite);
+  origin->set_is_deleted_by_creator(is_creator(request.actor(), *entry->target));
+  // A caller without a process ID may be the creator.
+  if (origin->is_deleted_by_creator() || request.actor().process_id() == 0) {
+    const auto sibling_access = find_sibling_access(inodes_, request);
+    SEAMFS_RETURN_IF_ERROR(sibling_access);
+    origin->set_had_writable_file(*sibling_access == MainFileAccess::kWrite);
+  }
 
   unlink_entry(entry->directory, entry->name, *entry->target);
   const bool skips_trash = request.remove().skips_trash();
@@ -277,19 +286,22 @@ Result<MainFileAccess> DirectoryTree::determine_main_file_access(
   return find_main_file_access(inodes_, request);
 }
 
-bool DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& request,
-                                              const InodeRecord& file, bool is_auxiliary) const {
+Result<bool> DirectoryTree::is_exempt_from_protection(const wire::NamespaceRequest& request,
+                                                      const InodeRecord& file, bool is_auxiliary) {
   const wire::Inode& inode = file.inode();
   const wire::Actor& actor = request.actor();
-  // Only the client vouches for the conditions below, which is too little for a write-once file.
+  // Only the client vouches for its open and unsaved files, which is too little for write-once.
   if (file.creator_session() == 0 || !S_ISREG(inode.mode()) || inode.is_sealed() ||
       inode.is_write_once() || request.remove().skips_trash() ||
       reservations_.has_reservation(inode.id())) {
     return false;
   }
   if (is_auxiliary && is_creator(actor, file)) return true;
-  return request.remove().empty_inode() == inode.id() &&
-         !open_files_.may_be_open(inode.id(), actor.session());
+  if (request.remove().empty_inode() != inode.id() ||
+      open_files_.may_be_open(inode.id(), actor.session())) {
+    return false;
+  }
+  return SEAMFS_RULE("M8.empty") ? empty_files_.is_file_empty(inode.id()) : true;
 }
 
 Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest& request) {

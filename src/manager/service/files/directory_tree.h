@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "manager/service/files/auxiliary_files.h"
+#include "manager/service/files/empty_file_checker.h"
 #include "manager/service/files/inode_leases.h"
 #include "manager/service/files/reservation_table.h"
 #include "manager/service/files/trash_table.h"
@@ -15,12 +16,14 @@ namespace seamfs {
 class DirectoryTree {
  public:
   DirectoryTree(ControlState& state, InodeTable& inodes, TrashTable& trash,
-                const OpenFileTable& open_files, const ReservationTable& reservations)
+                const OpenFileTable& open_files, const ReservationTable& reservations,
+                EmptyFileChecker& empty_files)
       : state_(state),
         inodes_(inodes),
         trash_(trash),
         open_files_(open_files),
-        reservations_(reservations) {}
+        reservations_(reservations),
+        empty_files_(empty_files) {}
 
   // Returns what `request` may change of any inode or its name.
   Result<std::vector<InodeChange>> list_changes(const wire::NamespaceRequest& request);
@@ -58,8 +61,8 @@ class DirectoryTree {
   Result<MainFileAccess> determine_main_file_access(const wire::NamespaceRequest& request,
                                                     const InodeRecord& file);
   // True if the removal `request` may delete `file` although that has inherited a protection (M8).
-  [[nodiscard]] bool is_exempt_from_protection(const wire::NamespaceRequest& request,
-                                               const InodeRecord& file, bool is_auxiliary) const;
+  Result<bool> is_exempt_from_protection(const wire::NamespaceRequest& request,
+                                         const InodeRecord& file, bool is_auxiliary);
   // Saves both records.
   void link_entry(InodeRecord& directory, const std::string& name, InodeRecord& child);
   // Saves only the directory.
@@ -76,6 +79,7 @@ class DirectoryTree {
   TrashTable& trash_;
   const OpenFileTable& open_files_;
   const ReservationTable& reservations_;
+  EmptyFileChecker& empty_files_;
 };
 
 }  // namespace seamfs

@@ -34,6 +34,12 @@ Result<StoredFiles> add_reply(StoredFiles files, const Result<wire::DiskReply>& 
 
 }  // namespace
 
+InodeId get_last_inode_with_loss(const ClusterMap& map) {
+  InodeId inode = 0;
+  for (const auto& [id, group] : map.groups) inode = std::max(inode, group.loss().last_inode());
+  return inode;
+}
+
 void measure_files(const ClusterMap& map, DiskClient& disks, const std::vector<InodeId>& inodes,
                    Callback<StoredFiles> callback) {
   const auto running_disks = disks.list_disks();

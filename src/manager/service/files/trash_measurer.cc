@@ -50,8 +50,9 @@ void TrashMeasurer::handle_page(const wire::NamespaceReply& page, uint64_t last_
     return state_.mark_changed();
   }
   for (const wire::AuditEvent& event : page.events()) {
-    const std::chrono::nanoseconds age(state_.context.runtime.get_wall_time_ns() - event.time_ns());
-    if (std::chrono::abs(age) < kCloseDelay && open_files_.may_be_open(event.inode())) break;
+    if (get_trash_age(state_.head, event.service_time_ms()) < kCloseDelay &&
+        open_files_.may_be_open(event.inode()))
+      break;
     add_file(event.id(), event.inode());
   }
   if (!files_.empty()) ask_primaries();
@@ -81,11 +82,7 @@ void TrashMeasurer::save_sizes() {
   };
   if (std::ranges::any_of(entries, is_missed)) return;
 
-  // After an accepted loss, a measured size is a lower bound, and a disk may return with the bytes.
-  InodeId last_inode_with_loss = 0;
-  for (const auto& [id, group] : state_.map.groups) {
-    last_inode_with_loss = std::max(last_inode_with_loss, group.loss().last_inode());
-  }
+  const InodeId last_inode_with_loss = get_last_inode_with_loss(state_.map);
   for (size_t index = 0; index < files_.size(); ++index) {
     const File& file = files_[index];
     if (!entries[index]) continue;  // It was restored or purged meanwhile.

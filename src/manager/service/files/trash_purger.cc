@@ -31,9 +31,8 @@ void TrashPurger::purge_due_files() {
   uint64_t purged_bytes = 0;
   auto next = oldest_entries_.begin();
   while (next != oldest_entries_.end()) {
-    const auto [id, time_ns] = *next;
-    const std::chrono::nanoseconds age(state_.context.runtime.get_wall_time_ns() - time_ns);
-    const bool has_expired = age >= options.trash_retention;
+    const auto [id, service_time_ms] = *next;
+    const bool has_expired = get_trash_age(state_.head, service_time_ms) >= options.trash_retention;
     // Without its size, a file would not end the shortage, and all later ones would follow it.
     const bool frees_space =
         purged_bytes < shortage_bytes &&
@@ -68,7 +67,7 @@ void TrashPurger::read_next_page() {
                 if (!page) return;
                 last_read_id_ = page->events().empty() ? last_id : page->events().rbegin()->id();
                 for (const wire::AuditEvent& event : page->events()) {
-                  oldest_entries_.emplace_back(event.id(), event.time_ns());
+                  oldest_entries_.emplace_back(event.id(), event.service_time_ms());
                 }
               });
 }

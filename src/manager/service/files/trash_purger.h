@@ -37,7 +37,7 @@ class TrashPurger {
   const OpenFileTable& open_files_;
   const ReservationTable& reservations_;
   TrashTable& trash_;
-  std::deque<std::pair<uint64_t, int64_t>> oldest_entries_;  // IDs and deletion times.
+  std::deque<std::pair<uint64_t, uint64_t>> oldest_entries_;  // IDs and service times.
   uint64_t last_read_id_ = 0;
   bool is_page_pending_ = false;
   // Active times and file bytes, of purged files and collected stripes.

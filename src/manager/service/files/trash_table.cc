@@ -21,6 +21,11 @@ bool is_kept_by_entry(const metadata::InodeRecord& record, uint64_t entry_id) {
           !SEAMFS_RULE("M9.last_name"));
 }
 
+std::chrono::milliseconds get_trash_age(const metadata::Head& head, uint64_t service_time_ms) {
+  return std::chrono::milliseconds(head.service_time_ms()) -
+         std::chrono::milliseconds(service_time_ms);
+}
+
 Result<wire::FileOrigin> TrashTable::find_origin(const metadata::InodeRecord& file,
                                                  metadata::InodeRecord directory,
                                                  const std::string& name) {
@@ -61,7 +66,9 @@ void TrashTable::add_file(const wire::AuditEvent& deletion, bool skips_trash) {
 
 void TrashTable::add_name(const wire::AuditEvent& deletion) {
   if (state_.context.options.trash_retention == Duration::zero()) return;
-  state_.put_record(keys::make_key(keys::kTrash, deletion.id()), deletion);
+  wire::AuditEvent entry = deletion;
+  entry.set_service_time_ms(state_.head.service_time_ms());
+  state_.put_record(keys::make_key(keys::kTrash, entry.id()), entry);
   state_.head.set_last_trashed_event(deletion.id());
 }
 

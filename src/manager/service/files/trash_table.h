@@ -7,6 +7,9 @@ namespace seamfs {
 
 // True if `record` has no name, and `entry_id` is that of the deletion of its last one.
 bool is_kept_by_entry(const metadata::InodeRecord& record, uint64_t entry_id);
+// Returns the age of an entry with `service_time_ms`, which no wall clock affects (M9). That of an
+// entry of 0.4.0 or earlier counts from the upgrade.
+std::chrono::milliseconds get_trash_age(const metadata::Head& head, uint64_t service_time_ms);
 
 // The deleted and replaced names of files that can be restored (M9). Each entry is the audit event
 // of its deletion. The entry of a file's last name keeps the file and counts its space. The file

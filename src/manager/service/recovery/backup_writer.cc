@@ -22,6 +22,14 @@ BackupWriter::BackupWriter(ControlState& state, DiskClient& disks,
   for (const auto& [target, disk] : holders) holders_[target].disk = disk;
 }
 
+std::vector<TargetId> BackupWriter::list_holders(bool is_consistent) const {
+  std::vector<TargetId> targets;
+  for (const auto& [target, holder] : holders_) {
+    if (holder.is_consistent || !is_consistent) targets.push_back(target);
+  }
+  return targets;
+}
+
 bool BackupWriter::is_oversized() const {
   return is_scan_finished() && stream_.get_size() > 2 * scan_size_ + kMaxExcessBytes;
 }
@@ -79,6 +87,7 @@ void BackupWriter::send_frames(TargetId target, Holder& holder) {
       return handle_progress_(target, std::unexpected(reply.error()));
     }
     entry->second.is_writing = false;
+    entry->second.is_consistent = progress.consistent_revision != 0;
     send_frames(target, entry->second);
     handle_progress_(target, progress);
   };

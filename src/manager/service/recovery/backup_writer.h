@@ -26,6 +26,8 @@ class BackupWriter {
   void advance_backup();
 
   [[nodiscard]] size_t get_holder_count() const { return holders_.size(); }
+  // With `is_consistent`, only those that have made a consistent frame durable.
+  [[nodiscard]] std::vector<TargetId> list_holders(bool is_consistent = false) const;
   // True once a consistent frame has been read.
   [[nodiscard]] bool is_scan_finished() const { return scan_size_ != 0; }
   // True if a new scan would be much smaller.
@@ -36,6 +38,7 @@ class BackupWriter {
     DiskClient::Disk disk;
     std::string unsent_frames;
     bool is_writing = false;
+    bool is_consistent = false;
   };
 
   void handle_frame(const BackupStream::Frame& frame);

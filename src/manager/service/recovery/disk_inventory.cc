@@ -1,5 +1,6 @@
 #include "manager/service/recovery/disk_inventory.h"
 
+#include "manager/service/format_1_groups.h"
 #include "manager/service/storage/map_records.h"
 #include "shared/placement/evidence.h"
 #include "shared/placement/membership.h"
@@ -62,6 +63,66 @@ uint64_t DiskInventory::find_revision_key() const {
   }
   return std::ranges::max_element(disk_counts, {}, [](const auto& entry) { return entry.second; })
       ->first;
+}
+
+std::vector<TargetId> DiskInventory::list_unidentified_disks(
+    const std::vector<ClusterMap>& maps) const {
+  const auto has_key = [](const wire::SavedState& state) {
+    return state.revision_key() != 0 && !state.map().groups().empty();
+  };
+  std::vector<TargetId> targets;
+  for (const auto& [id, entry] : disks) {
+    const wire::DiskDescription& description = entry.description;
+    if (!has_key(description.state()) &&
+        (!description.copies().empty() || !description.stripe_sets().empty())) {
+      targets.push_back(id);
+    }
+  }
+  const auto erase_named_targets = [&](const ClusterMap& map) {
+    std::erase_if(targets, [&](TargetId id) {
+      return may_refer_to_disk(map, get_server_id(id), disks.at(id).disk.target.disk_id());
+    });
+  };
+  std::ranges::for_each(maps, erase_named_targets);
+  for (const auto& [id, entry] : disks) {
+    if (targets.empty() || !has_key(entry.description.state())) continue;
+    ClusterMap map;
+    map.apply_update(entry.description.state().map());
+    erase_named_targets(map);
+  }
+  return targets;
+}
+
+std::set<TargetId> DiskInventory::list_damaged_states(const ClusterMap& map) const {
+  Revision intact_revision = map.revision;
+  for (const auto& [id, entry] : disks) {
+    const wire::DiskDescription& description = entry.description;
+    if (description.is_state_damaged() || description.state().map().groups().empty()) continue;
+    intact_revision = std::max(intact_revision, description.seen_revision());
+  }
+  std::set<TargetId> targets;
+  for (const auto& [id, entry] : disks) {
+    if (entry.description.is_state_damaged() &&
+        entry.description.seen_revision() > intact_revision) {
+      targets.insert(id);
+    }
+  }
+  return targets;
+}
+
+// A disk deletes a file in all its groups, so any part that it still has disproves a deletion. So
+// does a file whose parts are all in other groups.
+bool DiskInventory::may_have_deleted(InodeId inode) const {
+  const auto holders = file_holders.find(inode);
+  return std::ranges::any_of(damaged_states, [&](TargetId target) {
+    if (holders == file_holders.end()) return true;
+    const auto has_group = [&](GroupId group) {
+      return std::ranges::count(disks.at(target).description.copies(), group,
+                                &wire::DiskDescription::Copy::group) != 0;
+    };
+    return std::ranges::count(std::views::keys(holders->second), target) == 0 &&
+           std::ranges::any_of(std::views::values(holders->second), has_group);
+  });
 }
 
 Revision DiskInventory::get_seen_revision() const {

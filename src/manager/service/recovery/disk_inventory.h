@@ -24,6 +24,10 @@ struct DiskInventory {
   std::map<TargetId, Entry> disks;
   std::map<SectionKey, wire::FileSection> file_sections;  // Of all disks.
   std::map<InodeId, std::vector<wire::StoredFile>> files;
+  // The result of list_damaged_states() for the image, and if that is not empty, the groups in
+  // which each disk has listed each file.
+  std::set<TargetId> damaged_states;
+  std::map<InodeId, std::set<std::pair<TargetId, GroupId>>> file_holders;
   // Revisions from this one on belong to a history that started from an old store and saved no
   // data. Its maps and backups are not used.
   Revision revision_limit = UINT64_MAX;
@@ -33,6 +37,14 @@ struct DiskInventory {
   std::vector<TargetId> compare_histories(const metadata::Head& store_head);
   // Returns the revision key that most disks have, or 0.
   [[nodiscard]] uint64_t find_revision_key() const;
+  // Returns the disks that have data without a revision key, and that neither one of `maps` nor the
+  // map of a disk with the key names (M12).
+  [[nodiscard]] std::vector<TargetId> list_unidentified_disks(
+      const std::vector<ClusterMap>& maps) const;
+  // Returns the disks whose damaged state may have had tombstones that `map` and the others lack.
+  [[nodiscard]] std::set<TargetId> list_damaged_states(const ClusterMap& map) const;
+  // True if one of `damaged_states` may have deleted its part of the file.
+  [[nodiscard]] bool may_have_deleted(InodeId inode) const;
   [[nodiscard]] Revision get_seen_revision() const;
   // Returns the newest of the image's map and the disks' maps.
   [[nodiscard]] ClusterMap find_newest_map(const MetadataImage& image) const;

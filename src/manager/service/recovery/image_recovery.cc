@@ -16,7 +16,6 @@ namespace {
 constexpr uint64_t kSkippedInodes = uint64_t{1} << 24;
 constexpr uint64_t kSkippedSessions = uint64_t{1} << 22;
 constexpr int kMaxReportedTargets = 16;
-constexpr int kMaxUnlistedDisks = 256;
 
 uint64_t draw_skip(Runtime& runtime, uint64_t count) {
   return count + runtime.generate_random() % count;
@@ -50,7 +49,7 @@ void add_later_skipped_revisions(const DiskInventory& inventory, const metadata:
   add_ranges(store_head);
   for (const auto& [id, entry] : inventory.disks) add_ranges(entry.description.state());
   for (const ByteRange range : ranges) {
-    if (!range.empty()) append_revision_range(range, *head.mutable_skipped_revisions());
+    if (!range.empty()) encode_range(range, head.add_skipped_revisions());
   }
 }
 
@@ -88,23 +87,25 @@ void skip_revisions(const DiskInventory& inventory, Runtime& runtime,
   const Revision last_valid = std::max(head.revision(), inventory.get_seen_revision());
   const Revision revision =
       std::max(last_valid, store_head.revision()) + draw_skip(runtime, kRecoverySkippedRevisions);
-  append_revision_range({last_valid + 1, revision}, skipped);
-  append_revision_range({head.revision() + 1, revision}, *head.mutable_replaced_revisions());
+  encode_range({last_valid + 1, revision}, skipped.Add());
+  encode_range({head.revision() + 1, revision}, head.add_replaced_revisions());
   head.set_revision(revision);
 }
 
-void report_missing_disks(const std::map<TargetId, DiskId>& disks, const metadata::Head& head,
-                          wire::RecoveryReport& report) {
+// An unlisted disk of an earlier recovery stays in the report until a recovery has listed its
+// files.
+void report_missing_disks(const DiskInventory& inventory, const ClusterMap& map,
+                          const metadata::Head& head, wire::RecoveryReport& report) {
+  const auto& earlier_disks = head.last_recovery().unlisted_disk_ids();
+  std::set<DiskId> unlisted_disks(earlier_disks.begin(), earlier_disks.end());
+  for (const auto& [id, entry] : inventory.disks) unlisted_disks.erase(entry.disk.target.disk_id());
+  const auto disks = inventory.list_missing_disks(map);
+  const bool adds_unlisted_disks = !report.is_exact() && may_hide_changes(disks);
   for (const auto& [target, disk_id] : disks) {
     if (report.missing_targets_size() < kMaxReportedTargets) report.add_missing_targets(target);
-    if (may_hide_changes(disks) && disk_id != 0 &&
-        report.unlisted_disk_ids_size() < kMaxUnlistedDisks) {
-      report.add_unlisted_disk_ids(disk_id);
-    }
+    if (adds_unlisted_disks && disk_id != 0) unlisted_disks.insert(disk_id);
   }
-  if (report.is_exact()) {
-    *report.mutable_unlisted_disk_ids() = head.last_recovery().unlisted_disk_ids();
-  }
+  report.mutable_unlisted_disk_ids()->Assign(unlisted_disks.begin(), unlisted_disks.end());
 }
 
 // A silent client may have returned and opened other files in the lost history.
@@ -162,28 +163,33 @@ void keep_running_processes(const DiskInventory& inventory, MetadataImage& image
   }
 }
 
+// Returns the disks that were up in the newest map and are not present.
+std::map<TargetId, DiskId> list_missing_witnesses(const DiskInventory& inventory,
+                                                  const MetadataImage& image) {
+  const ClusterMap map = inventory.find_newest_map(image);
+  auto missing_disks = inventory.list_missing_targets(map);
+  std::erase_if(missing_disks,
+                [&map](const auto& entry) { return !map.targets.at(entry.first).is_up(); });
+  return missing_disks;
+}
+
 // Two servers have seen each acknowledged revision, and one disk has stored it (M7). If that disk
 // is missing, the only other record may have been in the memory of a process that has restarted.
 bool may_lack_witness(const DiskInventory& inventory, const MetadataImage& image) {
-  std::map<TargetId, DiskId> missing_disks;
+  const auto missing_disks = list_missing_witnesses(inventory, image);
   bool has_restarted_server = false;
   for (const auto& [id, target] : inventory.find_newest_map(image).targets) {
     const auto entry = inventory.disks.find(id);
-    if (entry == inventory.disks.end() ||
-        !matches_disk(target.disk_id(), entry->second.disk.target.disk_id())) {
-      if (target.is_up()) missing_disks[id] = target.disk_id();
-    } else if (!entry->second.description.is_state_live()) {
-      has_restarted_server = true;
-    }
+    has_restarted_server |= entry != inventory.disks.end() &&
+                            matches_disk(target.disk_id(), entry->second.disk.target.disk_id()) &&
+                            !entry->second.description.is_state_live();
   }
   return (may_hide_changes(missing_disks) || (has_restarted_server && !missing_disks.empty())) &&
          SEAMFS_RULE("M7.witness");
 }
 
-}  // namespace
-
-bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) {
-  if (may_lack_witness(inventory, image)) return false;
+// True if `image` has every revision that a present disk has seen.
+bool has_seen_revisions(const DiskInventory& inventory, const MetadataImage& image) {
   return std::ranges::all_of(inventory.disks, [&image](const auto& entry) {
     const wire::DiskDescription& description = entry.second.description;
     return RevisionCheck::has_revision(image.head, description.seen_revision()) &&
@@ -194,13 +200,27 @@ bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) 
   });
 }
 
+}  // namespace
+
+bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) {
+  return !may_lack_witness(inventory, image) && has_seen_revisions(inventory, image);
+}
+
+bool has_every_restore(const DiskInventory& inventory, const MetadataImage& image) {
+  return has_seen_revisions(inventory, image) &&
+         !may_hide_changes(list_missing_witnesses(inventory, image));
+}
+
 ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,
                          Runtime& runtime, const metadata::Head& store_head, MetadataImage& image) {
   ClusterMap map = inventory.find_newest_map(image);
   wire::RecoveryReport report;
   report.set_nonce(request.nonce());
   report.set_is_exact(is_image_exact(inventory, image));
-  report_missing_disks(inventory.list_missing_disks(map), image.head, report);
+  report_missing_disks(inventory, map, image.head, report);
+  for (const TargetId target : std::views::take(inventory.damaged_states, kMaxReportedTargets)) {
+    report.add_damaged_state_targets(target);
+  }
   const Revision diverged_revision = find_diverged_revision(inventory, image.head);
   const auto changed_authorizations = list_changed_authorizations(inventory, image.head);
   skip_revisions(inventory, runtime, store_head, image.head);
@@ -223,7 +243,6 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     if (SEAMFS_RULE("M16.recovery")) recover_authorizations(changed_authorizations, runtime, image);
     image.erase_records(keys::kSession);
     image.erase_records(keys::kResult);
-    image.erase_records(keys::kOpenTrash);
   }
   *image.head.mutable_last_recovery() = std::move(report);
   image.head.set_has_unlisted_lease_holders(true);

@@ -55,44 +55,64 @@ void MetadataBackupService::record_heartbeat(const wire::ServerHeartbeat& heartb
 
 void MetadataBackupService::record_seen_revision(ServerId server, Revision revision,
                                                  Revision durable_revision) {
-  const auto [newest_revision, newest_server] = newest_witness_;
+  seen_revisions_.record_revision(server, revision);
+  durable_revisions_.record_revision(server, durable_revision);
+  state_.confirm_backup(std::min(seen_revisions_.revision, durable_revisions_.newest_report.first),
+                        durable_revisions_.revision);
+}
+
+void MetadataBackupService::RevisionQuorum::record_revision(ServerId server,
+                                                            Revision reached_revision) {
+  const auto [newest_revision, newest_server] = newest_report;
   if (server != newest_server) {
-    replicated_revision_ = std::max(replicated_revision_, std::min(revision, newest_revision));
+    revision = std::max(revision, std::min(reached_revision, newest_revision));
   }
-  if (revision > newest_revision) newest_witness_ = {revision, server};
-  durable_revision_ = std::max(durable_revision_, durable_revision);
-  state_.confirm_backup(std::min(replicated_revision_, durable_revision_));
+  if (reached_revision > newest_revision) newest_report = {reached_revision, server};
+}
+
+bool MetadataBackupService::is_draining(TargetId target) const {
+  return state_.map.targets.at(target).is_draining() && SEAMFS_RULE("M5.drain");
 }
 
 std::map<TargetId, DiskClient::Disk> MetadataBackupService::choose_holders() const {
   std::map<TargetId, DiskClient::Disk> holders;
   std::set<std::string> hosts;
   const auto disks = disks_.list_disks();
-  // The servers with the lowest IDs are the most likely to share their hosts with etcd.
-  for (const auto& [id, disk] : std::views::reverse(disks)) {
-    const auto target = state_.map.targets.find(id);
-    const auto failure = failures_.find(id);
-    if (target == state_.map.targets.end() || !target->second.is_up() ||
-        (failure != failures_.end() && state_.get_active_time() < failure->second.retry_time)) {
-      continue;
+  for (const bool takes_draining : {false, true}) {
+    // The servers with the lowest IDs are the most likely to share their hosts with etcd.
+    for (const auto& [id, disk] : std::views::reverse(disks)) {
+      if (holders.size() >= (takes_draining ? kMinHolderCount : kMaxHolderCount)) break;
+      const auto target = state_.map.targets.find(id);
+      const auto failure = failures_.find(id);
+      if (target == state_.map.targets.end() || !target->second.is_up() ||
+          is_draining(id) != takes_draining ||
+          (failure != failures_.end() && state_.get_active_time() < failure->second.retry_time)) {
+        continue;
+      }
+      if (hosts.insert(target->second.host()).second) holders[id] = disk;
     }
-    if (hosts.insert(target->second.host()).second) holders[id] = disk;
-    if (holders.size() == kMaxHolderCount) break;
   }
   return holders;
 }
 
 void MetadataBackupService::start_scan_if_needed() {
+  // Returns the count of holders that are not draining, and the count of all.
+  const auto count_holders = [this](const auto& targets) {
+    const auto remains = [this](TargetId target) { return !is_draining(target); };
+    return std::pair<size_t, size_t>(std::ranges::count_if(targets, remains),
+                                     std::ranges::size(targets));
+  };
   const BackupWriter* newest = next_backup_ ? next_backup_.get() : current_backup_.get();
-  const size_t holder_count =
-      newest == nullptr || newest->is_oversized() ? 0 : newest->get_holder_count();
+  const auto holder_counts =
+      count_holders(newest == nullptr || newest->is_oversized() ? std::vector<TargetId>()
+                                                                : newest->list_holders());
   const TimePoint now = state_.get_active_time();
-  if (holder_count >= kMinHolderCount || now < next_check_time_) return;
+  if (holder_counts.first >= kMinHolderCount || now < next_check_time_) return;
   const auto holders = choose_holders();
   // At the start of a term, the servers are still connecting.
   if (holders.size() < kMinHolderCount && now < TimePoint(kCheckInterval)) return;
   next_check_time_ = now + kCheckInterval;
-  if (holders.size() <= holder_count) return;
+  if (count_holders(std::views::keys(holders)) <= holder_counts) return;
   SEAMFS_COVER("manager.backup_started");
   next_backup_ = std::make_unique<BackupWriter>(
       state_, disks_, holders, std::bind_front(&MetadataBackupService::handle_progress, this));
@@ -147,6 +167,11 @@ Duration MetadataBackupService::get_age() const {
 }
 
 void MetadataBackupService::fill_status(wire::ClusterStatus& status) const {
+  if (current_backup_) {
+    for (const TargetId target : current_backup_->list_holders(/*is_consistent=*/true)) {
+      status.add_backup_targets(target);
+    }
+  }
   if (get_age() < kWarningAge) return;
   status.add_warnings(fmt::format(
       "The metadata backup on the servers is {} seconds old. {} (last failure: {}). Stop no "

@@ -31,11 +31,20 @@ class MetadataBackupService {
     int count = 0;
     TimePoint retry_time;
   };
+  // Finds the newest revision that two servers have reached.
+  struct RevisionQuorum {
+    std::pair<Revision, ServerId> newest_report;
+    Revision revision = 0;
+
+    void record_revision(ServerId server, Revision reached_revision);
+  };
   struct Download {
     std::unique_ptr<BackupStream> stream;
     bool is_frame_pending = false;
   };
 
+  [[nodiscard]] bool is_draining(TargetId target) const;
+  // Chooses draining disks only if the others are too few.
   [[nodiscard]] std::map<TargetId, DiskClient::Disk> choose_holders() const;
   void record_seen_revision(ServerId server, Revision revision, Revision durable_revision);
   void start_scan_if_needed();
@@ -53,9 +62,8 @@ class MetadataBackupService {
   std::map<TargetId, Failure> failures_;
   std::string last_failure_;
 
-  std::pair<Revision, ServerId> newest_witness_;
-  Revision replicated_revision_ = 0;  // The newest that two servers have seen.
-  Revision durable_revision_ = 0;     // The newest that a disk has stored.
+  RevisionQuorum seen_revisions_;
+  RevisionQuorum durable_revisions_;
   Revision saved_revision_ = 0;
   TimePoint current_time_;  // When saved_revision_ was last known to be the store's revision.
 };

@@ -36,14 +36,18 @@ std::set<GroupId> find_unlisted_groups(const DiskInventory& inventory, const Clu
 class NamespaceEditor final : public NamespaceRecovery {
  public:
   NamespaceEditor(const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
-                  const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image)
+                  const wire::RecoverRequest& request, int64_t time_ns, bool keeps_trash,
+                  MetadataImage& image)
       : inventory_(inventory),
         map_(std::move(map)),
         options_(options),
         request_(request),
         time_ns_(time_ns),
+        keeps_trash_(keeps_trash),
         image_(image),
-        report_(*image.head.mutable_last_recovery()) {}
+        report_(*image.head.mutable_last_recovery()) {
+    if (!keeps_trash) image.erase_records(keys::kOpenTrash);
+  }
 
   Result<bool> run_step() override {
     for (size_t count = 0; count < kMaxRecordsPerStep; ++count) {
@@ -70,7 +74,11 @@ class NamespaceEditor final : public NamespaceRecovery {
     if (key.starts_with(keys::kEntry)) {
       remove_entry_if_deleted(key);
     } else if (key.starts_with(keys::kTrash)) {
-      take_from_trash(key);
+      if (!keeps_trash_) return take_from_trash(key);
+      const auto event = image_.get_record<wire::AuditEvent>(key);
+      if (is_kept_by_entry(get_inode(event.inode()), event.id())) {
+        trashed_inodes_.insert(event.inode());
+      }
     } else if (key.starts_with(keys::kInode)) {
       check_inode(key);
     }
@@ -81,11 +89,17 @@ class NamespaceEditor final : public NamespaceRecovery {
     if (map_.is_deleted(id)) {
       release_charge(get_inode(id));
       image_.records.erase(key);
-      report_.set_deleted_file_count(report_.deleted_file_count() + 1);
-    } else if (map_.files.has_mark(id, wire::InodeMark::PROTECTED)) {
+      return report_.set_deleted_file_count(report_.deleted_file_count() + 1);
+    }
+    if (map_.files.has_mark(id, wire::InodeMark::PROTECTED)) {
       InodeRecord record = get_inode(id);
+      if (!record.inode().is_protected()) record.clear_creator_session();  // As `protect` did.
       record.mutable_inode()->set_is_protected(true);
       image_.put_record(key, record);
+    }
+    if (inventory_.may_have_deleted(id) && S_ISREG(get_inode(id).inode().mode())) {
+      set_uncertainty(id, true);
+      report_.set_unverified_file_count(report_.unverified_file_count() + 1);
     }
   }
 
@@ -121,6 +135,7 @@ class NamespaceEditor final : public NamespaceRecovery {
     InodeRecord record = get_inode(event.inode());
     if (!is_kept_by_entry(record, event.id())) return;
     record.mutable_inode()->set_link_count(1);
+    report_.set_revived_file_count(report_.revived_file_count() + 1);
     link_found_inode(std::move(record), "-" + event.path().substr(event.path().rfind('/') + 1));
   }
 
@@ -167,7 +182,9 @@ class NamespaceEditor final : public NamespaceRecovery {
 
   Status link_if_nameless(InodeId id, const std::vector<wire::StoredFile>& parts) {
     InodeRecord record = get_inode(id);
-    if (map_.is_deleted(id) || record.inode().link_count() != 0) return {};
+    if (map_.is_deleted(id) || record.inode().link_count() != 0 || trashed_inodes_.contains(id)) {
+      return {};
+    }
     if (!record.has_inode()) {
       const auto found = derive_inode(id, parts);
       SEAMFS_RETURN_IF_ERROR(found);
@@ -191,12 +208,17 @@ class NamespaceEditor final : public NamespaceRecovery {
       if (layout.inode <= group.loss().last_inode()) groups.insert(id);
     }
     const bool is_ambiguous = is_layout_ambiguous(layout, map_.groups.size(), parts, groups);
-    wire::LossLimit limit = get_loss_limit(layout.inode);
-    if (is_ambiguous == (limit.uncertain_layout_revision() != 0)) return;
+    set_uncertainty(layout.inode, is_ambiguous || inventory_.may_have_deleted(layout.inode));
+  }
+
+  // The size and the holes of an uncertain file fail with EIO until `seamfs salvage`.
+  void set_uncertainty(InodeId id, bool is_uncertain) {
+    wire::LossLimit limit = get_loss_limit(id);
+    if (is_uncertain == (limit.uncertain_layout_revision() != 0)) return;
     SEAMFS_COVER("recovery.layout_uncertain");
-    limit.set_inode(layout.inode);
-    limit.set_uncertain_layout_revision(is_ambiguous ? image_.head.revision() : 0);
-    image_.put_record(keys::make_key(keys::kLossLimit, layout.inode), limit);
+    limit.set_inode(id);
+    limit.set_uncertain_layout_revision(is_uncertain ? image_.head.revision() : 0);
+    image_.put_record(keys::make_key(keys::kLossLimit, id), limit);
   }
 
   [[nodiscard]] Result<FileLayout> find_layout(const FileLayout& preferred,
@@ -277,8 +299,10 @@ class NamespaceEditor final : public NamespaceRecovery {
   const StripeOptions& options_;
   const wire::RecoverRequest& request_;
   int64_t time_ns_;
+  const bool keeps_trash_;
   MetadataImage& image_;
   wire::RecoveryReport& report_;
+  std::set<InodeId> trashed_inodes_;  // With keeps_trash_.
   InodeId lost_and_found_ = 0;
   std::optional<std::string> next_key_{keys::kEntry};
   InodeId next_inode_ = 0;
@@ -288,9 +312,9 @@ class NamespaceEditor final : public NamespaceRecovery {
 
 std::unique_ptr<NamespaceRecovery> NamespaceRecovery::create(
     const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
-    const wire::RecoverRequest& request, int64_t time_ns, MetadataImage& image) {
+    const wire::RecoverRequest& request, int64_t time_ns, bool keeps_trash, MetadataImage& image) {
   return std::make_unique<NamespaceEditor>(inventory, std::move(map), options, request, time_ns,
-                                           image);
+                                           keeps_trash, image);
 }
 
 }  // namespace seamfs

@@ -5,6 +5,8 @@
 
 #include "manager/service/recovery/image_recovery.h"
 #include "manager/service/recovery/layout_recovery.h"
+#include "manager/service/storage/map_records.h"
+#include "manager/service/storage/skipped_revision_archive.h"
 #include "shared/common/test_hooks.h"
 #include "shared/protocol/conversions.h"
 
@@ -27,10 +29,11 @@ std::string join_disk_names(const std::ranges::range auto& targets) {
 
 }  // namespace
 
-Recovery::Recovery(ControlState& state, DiskClient& disks, wire::RecoverRequest request,
-                   std::optional<MetadataImage> uploaded_image)
+Recovery::Recovery(ControlState& state, DiskClient& disks, metadata::Head store_head,
+                   wire::RecoverRequest request, std::optional<MetadataImage> uploaded_image)
     : state_(state),
       disks_(disks),
+      store_head_(std::move(store_head)),
       request_(std::move(request)),
       resume_time_(std::max(state.get_active_time(), TimePoint(kContactDelay))),
       image_(std::move(uploaded_image)) {}
@@ -63,7 +66,7 @@ Status Recovery::describe_disks() {
 
 Status Recovery::list_backups() {
   revision_key_ = inventory_.find_revision_key();
-  const std::vector<TargetId> diverged_disks = inventory_.compare_histories(state_.head);
+  const std::vector<TargetId> diverged_disks = inventory_.compare_histories(store_head_);
   std::vector<TargetId> foreign_disks;
   for (const auto& [id, entry] : inventory_.disks) {
     const uint64_t key = entry.description.state().revision_key();
@@ -82,6 +85,7 @@ Status Recovery::list_backups() {
                       join_disk_names(foreign_disks));
   }
   if (!diverged_disks.empty() && !request_.accepts_loss()) {
+    SEAMFS_RETURN_IF_ERROR(check_disk_identities());  // A foreign revision looks diverged too.
     return make_error(ENOTRECOVERABLE,
                       "the cluster has served without changes that these disks have seen: {}. With "
                       "--accept-loss, each group keeps the copy that served last",
@@ -114,13 +118,37 @@ Status Recovery::load_next_backup() {
   return {};
 }
 
+Status Recovery::check_disk_identities() const {
+  std::vector<ClusterMap> maps;
+  if (image_ && is_usable(image_->head)) maps.push_back(read_map_records(*image_));
+  if (state_.head.revision_key() == revision_key_) maps.push_back(state_.map);
+  const std::vector<TargetId> targets = inventory_.list_unidentified_disks(maps);
+  // If no disk has a map, only the operator can identify those that are newer than the source.
+  const bool has_no_maps = inventory_.find_revision_key() == 0;
+  if (targets.empty() || (has_no_maps && request_.accepts_loss()) ||
+      !SEAMFS_RULE("M12.unidentified_source")) {
+    return {};
+  }
+  return make_error(
+      EINVAL,
+      "these disks have an unreadable metadata/state, and no map or backup shows that "
+      "their data is of this file system: {}. Mount the right disks, stop their "
+      "servers, or pass a backup file that names them with --from{}",
+      join_disk_names(targets),
+      has_no_maps ? ". --accept-loss uses them, and one of another installation "
+                    "would then replace the bytes of all files"
+                  : "");
+}
+
 Status Recovery::check_source() {
+  SEAMFS_RETURN_IF_ERROR(check_disk_identities());
   if (!image_) {
     return make_error(ENOENT,
                       "none of the {} disks that are present has an intact metadata backup: start "
                       "the other servers, or pass a backup file with --from",
                       inventory_.disks.size());
   }
+  unarchive_skipped_revisions(*image_);
   const ClusterMap map = inventory_.find_newest_map(*image_);
   auto missing_disks = inventory_.list_missing_disks(map);
   // A missing member may have copied its groups to any other missing disk, and continued with it.
@@ -166,6 +194,9 @@ Status Recovery::check_source() {
 
 Status Recovery::list_files() {
   const ClusterMap map = inventory_.find_newest_map(*image_);
+  if (SEAMFS_RULE("M5.damaged_state")) {
+    inventory_.damaged_states = inventory_.list_damaged_states(map);
+  }
   for (const auto& [id, entry] : inventory_.disks) {
     for (const auto& copy : entry.description.copies()) {
       if (copy.group() < map.groups.size()) read_files(id, copy.group(), 0);
@@ -177,13 +208,14 @@ Status Recovery::list_files() {
 }
 
 Status Recovery::build_image() {
+  const bool keeps_trash = has_every_restore(inventory_, *image_);
   const ClusterMap map =
-      recover_image(inventory_, request_, state_.context.runtime, state_.head, *image_);
+      recover_image(inventory_, request_, state_.context.runtime, store_head_, *image_);
   image_->head.mutable_last_recovery()->set_source(source_name_);
   if (!image_->head.last_recovery().is_exact()) {
     namespace_recovery_ =
         NamespaceRecovery::create(inventory_, map, state_.context.options.stripes, request_,
-                                  state_.context.runtime.get_wall_time_ns(), *image_);
+                                  state_.context.runtime.get_wall_time_ns(), keeps_trash, *image_);
   }
   next_step_ = &Recovery::edit_namespace;
   return {};
@@ -325,6 +357,9 @@ void Recovery::read_files(TargetId target, GroupId group, InodeId first_inode) {
         inventory_.get_seen_revision() >= image_->head.revision() + kRecoverySkippedRevisions ||
         !image_->head.last_recovery().unlisted_disk_ids().empty();
     for (const wire::StoredFile& file : reply.files()) {
+      if (!inventory_.damaged_states.empty()) {
+        inventory_.file_holders[file.inode()].emplace(target, group);
+      }
       const std::string key = keys::make_key(keys::kInode, file.inode());
       if (may_have_wrong_layouts ||
           image_->get_record<metadata::InodeRecord>(key).inode().link_count() == 0) {

@@ -11,8 +11,9 @@ namespace seamfs {
 class Recovery {
  public:
   // The source is the newest of `uploaded_image`, the store and the disks' backups.
-  Recovery(ControlState& state, DiskClient& disks, wire::RecoverRequest request,
-           std::optional<MetadataImage> uploaded_image);
+  // `store_head` has all skipped revisions of the store.
+  Recovery(ControlState& state, DiskClient& disks, metadata::Head store_head,
+           wire::RecoverRequest request, std::optional<MetadataImage> uploaded_image);
 
   // Called in each step of the leader.
   void run_step();
@@ -34,6 +35,8 @@ class Recovery {
   Status write_records();
   Status finish();
 
+  // Fails if a disk has data that may be of another installation (M12).
+  [[nodiscard]] Status check_disk_identities() const;
   void send_command(TargetId target, wire::DiskCommand command,
                     std::move_only_function<void(wire::DiskReply)> handler);
   void request_descriptions();
@@ -50,6 +53,7 @@ class Recovery {
 
   ControlState& state_;
   DiskClient& disks_;
+  const metadata::Head store_head_;
   const wire::RecoverRequest request_;
 
   Status (Recovery::*next_step_)() = &Recovery::describe_disks;

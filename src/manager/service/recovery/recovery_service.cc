@@ -60,7 +60,8 @@ Status RecoveryService::start_recovery(const wire::RecoverRequest& request) {
     SEAMFS_RETURN_IF_ERROR(decoded);
     image = std::move(*decoded);
   }
-  recovery_.emplace(state_, disks_, request, std::move(image));
+  recovery_.emplace(state_, disks_, revision_archive_.make_complete_head(), request,
+                    std::move(image));
   return {};
 }
 

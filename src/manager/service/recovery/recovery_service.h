@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/service/recovery/recovery.h"
+#include "manager/service/storage/skipped_revision_archive.h"
 
 namespace seamfs {
 
@@ -8,7 +9,9 @@ namespace seamfs {
 // transaction is in flight.
 class RecoveryService {
  public:
-  RecoveryService(ControlState& state, DiskClient& disks) : state_(state), disks_(disks) {}
+  RecoveryService(ControlState& state, DiskClient& disks,
+                  const SkippedRevisionArchive& revision_archive)
+      : state_(state), disks_(disks), revision_archive_(revision_archive) {}
 
   // Responds unless it fails. `is_refusing`: the leader has found its store unusable.
   Status execute_request(const Request& request, bool is_refusing);
@@ -21,6 +24,7 @@ class RecoveryService {
 
   ControlState& state_;
   DiskClient& disks_;
+  const SkippedRevisionArchive& revision_archive_;
   BackupDecoder upload_;
   bool is_upload_complete_ = false;
   std::optional<Recovery> recovery_;

@@ -33,6 +33,9 @@ class OpenFileTable {
   [[nodiscard]] bool may_have_open(SessionId id, InodeId inode) const {
     return files_.at(id).may_contain(inode);
   }
+  [[nodiscard]] bool has_declared_all_files(SessionId id) const {
+    return files_.at(id).is_complete;
+  }
   [[nodiscard]] bool has_no_files(SessionId id) const {
     return files_.at(id).is_complete && files_.at(id).inodes.empty();
   }

@@ -136,6 +136,7 @@ void SessionService::check_timeouts() {
 }
 
 void SessionService::fill_status(wire::ClusterStatus& status) const {
+  suspensions_.fill_status(status);
   std::map<std::string, std::vector<std::string>> node_names_by_address;
   for (const auto& [id, session] : table_.get_sessions()) {
     if (table_.get_silence(session) >= kMinSavedSilence) continue;

@@ -33,7 +33,7 @@ class SessionService {
   // Performs both steps of expiry and of suspension. Called periodically.
   void check_timeouts();
 
-  // Names the nodes that clients reach only through others.
+  // Names the nodes that clients reach only through others, and the clients that others wait for.
   void fill_status(wire::ClusterStatus& status) const;
 
  private:

@@ -8,8 +8,10 @@
 namespace seamfs {
 namespace {
 
-// Bounds a session's entry in the map. A session that exceeds it expires.
+// Beyond this, a session's entry in the map grows only by the files that it has declared.
 constexpr int kMaxSuspensionEntryCount = 4096;
+// One transaction can add all of them to a session. Further truncations wait.
+constexpr size_t kMaxMissedTruncationCount = 200'000;
 // A stored extent has 32 bits each for its writer and for a lease generation.
 constexpr uint64_t kMaxLeaseGeneration = INT32_MAX;
 
@@ -58,6 +60,11 @@ void SuspensionTable::complete_suspension(SessionState& session) {
 void SuspensionTable::end_suspension(SessionState& session) {
   wire::Session& entry = *session.record.mutable_session();
   if (entry.suspension_revision() == 0) return;
+  if (entry.is_suspended() && missed_truncations_.has_truncations_since(entry.lease_generation())) {
+    if (!open_files_.has_declared_all_files(entry.id()) && SEAMFS_RULE("L13.declare")) return;
+    missed_truncations_.copy_truncations(open_files_.get_declared_files(entry.id()),
+                                         *entry.mutable_suspensions()->rbegin());
+  }
   SEAMFS_COVER(entry.is_suspended() ? "manager.session_resumed" : "manager.suspension_cancelled");
   entry.clear_suspension_revision();
   entry.clear_is_suspended();
@@ -77,13 +84,23 @@ void SuspensionTable::record_reclaim(SessionState& session, const wire::DataPath
 }
 
 bool SuspensionTable::record_truncation(InodeId inode, uint64_t size, size_t operation_limit) {
+  uint64_t lease_generation = 0;  // The newest of the suspended sessions that may have the file.
   for (auto& [id, session] : table_.get_sessions()) {
-    auto& suspensions = *session.record.mutable_session()->mutable_suspensions();
+    wire::Session& entry = *session.record.mutable_session();
+    auto& suspensions = *entry.mutable_suspensions();
     if (suspensions.empty() || !table_.is_active(id) || !open_files_.may_have_open(id, inode))
       continue;
     if (state_.get_operation_count() >= operation_limit) return false;
+    if (entry.is_suspended()) {
+      lease_generation = std::max(lease_generation, entry.lease_generation());
+      continue;
+    }
+    if (is_entry_full(session, inode)) return false;
     if (add_truncation(inode, size, *suspensions.rbegin())) save_suspensions(session);
   }
+  if (lease_generation == 0) return true;
+  if (missed_truncations_.get_record_count() >= kMaxMissedTruncationCount) return false;
+  missed_truncations_.add_truncation(lease_generation, inode, size);
   return true;
 }
 
@@ -91,12 +108,40 @@ void SuspensionTable::revoke_locks(SessionId id, InodeId inode) {
   if (!table_.is_active(id) || state_.is_batch_full()) return;
   SessionState& session = table_.get_sessions().at(id);
   wire::Session& entry = *session.record.mutable_session();
-  if (!entry.is_suspended() || must_keep_locks(session)) return;
+  if (!entry.is_suspended() || must_keep_locks(session) || is_entry_full(session, inode)) return;
   wire::Suspension& suspension = *entry.mutable_suspensions()->rbegin();
   if (std::ranges::count(suspension.unlocked_inodes(), inode) != 0) return;
   SEAMFS_COVER("manager.locks_revoked");
   suspension.add_unlocked_inodes(inode);
   save_suspensions(session);
+}
+
+void SuspensionTable::collect_garbage() {
+  if (missed_truncations_.get_record_count() == 0) return;
+  uint64_t oldest_generation = UINT64_MAX;
+  for (const auto& [id, session] : table_.get_sessions()) {
+    if (const wire::Session& entry = session.record.session();
+        entry.is_suspended() && table_.is_active(id)) {
+      oldest_generation = std::min(oldest_generation, entry.lease_generation());
+    }
+  }
+  missed_truncations_.erase_truncations_before(oldest_generation);
+}
+
+void SuspensionTable::fill_status(wire::ClusterStatus& status) const {
+  const bool is_table_full = missed_truncations_.get_record_count() >= kMaxMissedTruncationCount;
+  for (const auto& [id, session] : table_.get_sessions()) {
+    const wire::Session& entry = session.record.session();
+    if (!table_.is_active(id) || (count_suspension_entries(entry) < kMaxSuspensionEntryCount &&
+                                  !(is_table_full && entry.is_suspended()))) {
+      continue;
+    }
+    status.add_problems(fmt::format(
+        "Too many files were truncated or locked in the absence of client {}, so further truncates "
+        "and locks can wait until it returns or its session expires. `seamfs evict ADMIN_FILE {}` "
+        "ends the wait, and gives up its unsaved writes.",
+        quote_bytes(session.record.node_name()), id));
+  }
 }
 
 bool SuspensionTable::can_suspend() const {
@@ -115,12 +160,13 @@ bool SuspensionTable::has_revoked_locks(SessionId id) const {
       [](const wire::Suspension& suspension) { return !suspension.unlocked_inodes().empty(); });
 }
 
+bool SuspensionTable::is_entry_full(const SessionState& session, InodeId inode) const {
+  return count_suspension_entries(session.record.session()) >= kMaxSuspensionEntryCount &&
+         !open_files_.get_declared_files(session.get_id()).contains(inode);
+}
+
 void SuspensionTable::save_suspensions(SessionState& session) {
-  if (count_suspension_entries(session.record.session()) > kMaxSuspensionEntryCount) {
-    table_.start_expiry(session, "too many of its files were truncated or locked in its absence");
-  } else {
-    table_.save_session(session, session.record.session().state());
-  }
+  table_.save_session(session, session.record.session().state());
 }
 
 }  // namespace seamfs

@@ -15,15 +15,8 @@ constexpr Duration kMinorityTimeout = 10s;
 // The count is random because the lost history may contain a cold start too.
 constexpr uint64_t kMinSkippedRevisions = uint64_t{1} << 24;
 constexpr uint64_t kSkippedRevisionSpread = uint64_t{1} << 36;
-constexpr int kMaxSkippedRanges = 32;
 
 }  // namespace
-
-void append_revision_range(ByteRange range,
-                           google::protobuf::RepeatedPtrField<wire::Range>& ranges) {
-  encode_range(range, ranges.Add());
-  if (ranges.size() > kMaxSkippedRanges) ranges.erase(ranges.begin());
-}
 
 bool RevisionCheck::has_revision(const metadata::Head& head, Revision revision) {
   return revision <= head.revision() && !contains_value(head.skipped_revisions(), revision);
@@ -70,8 +63,7 @@ Status RevisionCheck::check_heartbeat(const wire::ServerHeartbeat& heartbeat,
 
 void RevisionCheck::skip_revisions(metadata::Head& head, uint64_t random_bits) {
   const uint64_t count = kMinSkippedRevisions + random_bits % kSkippedRevisionSpread;
-  append_revision_range({head.revision() + 1, head.revision() + 1 + count},
-                        *head.mutable_skipped_revisions());
+  encode_range({head.revision() + 1, head.revision() + 1 + count}, head.add_skipped_revisions());
   head.set_revision(head.revision() + count);
 }
 

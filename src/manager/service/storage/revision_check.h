@@ -10,10 +10,6 @@
 
 namespace seamfs {
 
-// Appends `range` to a list in the head, and drops the oldest range of a full list.
-void append_revision_range(ByteRange range,
-                           google::protobuf::RepeatedPtrField<wire::Range>& ranges);
-
 // Compares a leader's revision with the newest ones that others have seen (M3). A state that is
 // older has lost committed changes, and could reuse inode numbers and epochs.
 class RevisionCheck {
