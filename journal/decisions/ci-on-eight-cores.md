@@ -1,0 +1,21 @@
+# CI on 8 cores
+
+## Problem
+
+CI took 23 minutes on 32 cores, with up to 100 GB of memory. Its machine now has 8 cores and 32 GiB, and a limit of 90 minutes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| All stages one after the other | Not run. The preset `test` alone takes 44 core-minutes to build, and its `ctest` 32. Six builds and nine suites would exceed 90 minutes with a cold cache, and four ASan workers need all of the memory. |
+| Fewer seeds or tests under the sanitizers | Rejected, because it weakens them. |
+| The sanitizers in their own script, for a machine with 32 cores | **Chosen.** `.ci/run-sanitizers` runs the same suites. Nothing enforces that it runs for each change. |
+
+The real-time suite now runs alone, since it no longer has eight cores of its own. Lint, packaging and fuzzing run one at a time beside the other suites, in idle time.
+
+A first run of the functional suite at a low priority, beside eight other jobs and a load average of 50, failed 88 of 363 tests, and its managers' calls to etcd timed out. It says nothing about an idle machine.
+
+## The question for a borrowed machine
+
+Do the fixes of deletion proofs, shutdown and copies pass under ASan and TSan? One machine with 32 cores answers it.
