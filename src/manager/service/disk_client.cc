@@ -14,7 +14,8 @@ constexpr Duration kContactTimeout = 2s;
 constexpr Duration kCommandTimeout = 10s;
 
 const char* describe_exclusion(const wire::TargetReport& report) {
-  return report.has_unidentified_data()
+  // Format 1 had no metadata/state.
+  return report.has_unidentified_data() && !matches_disk(0, report.disk_id())
              ? "has an unreadable metadata/state, and may hold the data of another installation"
              : "holds the data of another installation";
 }
