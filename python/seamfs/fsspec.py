@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import errno
+import fnmatch
 import functools
 import glob
 import io
@@ -54,7 +55,7 @@ class StorageError(Exception):
     It is no OSError, because zarr and fsspec take those for missing chunks and empty directories.
     """
 
-    def __init__(self, error_number: int | None, message: str) -> None:
+    def __init__(self, error_number: int, message: str) -> None:
         super().__init__(error_number, message)
         self.errno = error_number
 
@@ -69,7 +70,8 @@ def _convert_failures(path: object) -> Iterator[None]:
     except _ABSENCE_ERRORS:
         raise
     except OSError as error:
-        raise StorageError(error.errno, f"cannot read {path!r}: {error}") from error
+        message = f"cannot read {path!r}: {error}"
+        raise StorageError(error.errno or errno.ENOTCONN, message) from error
 
 
 def _retry_if_stale(function: Callable[[str], _Result], path: str) -> _Result:
@@ -81,6 +83,16 @@ def _retry_if_stale(function: Callable[[str], _Result], path: str) -> _Result:
             if error.errno != errno.ESTALE:
                 raise
     return function(path)
+
+
+def _may_contain_matches(directory: str, pattern: str) -> bool:
+    """Assumes so after `**` or a character class, whose meanings depend on fsspec's version."""
+    for name, name_pattern in zip(directory.split("/"), pattern.split("/"), strict=False):
+        if "**" in name_pattern or "[" in name_pattern:
+            return True
+        if name and not fnmatch.fnmatchcase(name, name_pattern):
+            return False
+    return True
 
 
 class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -169,9 +181,19 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.UTC)
 
-    def ls(self, path: str, detail: bool = False, **_: Any) -> list[Any]:
-        with _convert_failures(path):
-            return self._list_entries(self._strip_protocol(path), detail)
+    def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
+        """The base class also lists directories that cannot match, and passes `options` to ls()."""
+        return super().glob(path, *arguments, _pattern=self._strip_protocol(path), **options)
+
+    def ls(self, path: str, detail: bool = False, _pattern: str = "**", **_: Any) -> list[Any]:
+        path = self._strip_protocol(path)
+        try:
+            with _convert_failures(path):
+                return self._list_entries(path, detail)
+        except StorageError:
+            if _may_contain_matches(path, _pattern):
+                raise
+            return []
 
     def _list_entries(self, path: str, detail: bool = False) -> list[Any]:
         try:
@@ -235,7 +257,7 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self.client.rmdir(self._strip_protocol(path))
 
     def rm_file(self, path: str) -> None:
-        self.client.unlink(self._strip_protocol(path))
+        _retry_if_stale(self.client.unlink, self._strip_protocol(path))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Moves files to the trash. Removes a symbolic link, and never its target."""
@@ -250,7 +272,9 @@ class SeamFileSystem(AbstractFileSystem):  # type: ignore[misc]
             self.rm_file(path)
         except IsADirectoryError:
             for entry_path in self._list_entries(path) if is_recursive else []:
-                self._remove_entry(entry_path, is_recursive)
+                # zarr takes FileNotFoundError for the absence of the whole tree.
+                with contextlib.suppress(FileNotFoundError):
+                    self._remove_entry(entry_path, is_recursive)
             self.rmdir(path)
 
     def mv(
@@ -382,6 +406,12 @@ class _CompressedWriter(io.BufferedIOBase):
 
     def write(self, data: Any) -> int:
         return int(self._compressor.write(data))
+
+    def seekable(self) -> bool:
+        return bool(self._compressor.seekable())
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return int(self._compressor.seek(offset, whence))
 
     def tell(self) -> int:
         return int(self._compressor.tell())

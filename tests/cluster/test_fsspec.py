@@ -11,7 +11,7 @@ import fsspec
 import pytest
 from local_cluster import REPOSITORY, expect_errno
 from seamfs import File
-from seamfs.fsspec import SeamFileSystem
+from seamfs.fsspec import SeamFileSystem, StorageError
 
 pytestmark = pytest.mark.loads_library
 
@@ -200,3 +200,38 @@ def test_glob_keeps_the_files_beside_a_stale_or_forbidden_entry(
     monkeypatch.setattr(file_system.client, "stat", fail_or_stat)
     expected_paths = [f"{root}/{name}" for name in ("file", "link", "replaced")]
     assert file_system.glob(f"{root}/*") == expected_paths
+
+
+def test_compressed_text_has_its_byte_order_mark(file_system, root):
+    with file_system.open(f"{root}/file", "wt", compression="gzip", encoding="utf-16") as file:
+        file.write("shot")
+    assert gzip.decompress(file_system.cat(f"{root}/file")) == "shot".encode("utf-16")
+
+
+def test_recursive_removal_passes_an_entry_that_has_vanished(file_system, root, monkeypatch):
+    file_system.pipe({f"{root}/tree/{name}": b"1" for name in "abc"})
+    read_directory = file_system.client._read_directory
+
+    def read_and_remove_an_entry(path):
+        modes = read_directory(path)
+        file_system.rm_file(f"{root}/tree/b")
+        return modes
+
+    monkeypatch.setattr(file_system.client, "_read_directory", read_and_remove_an_entry)
+    file_system.rm(f"{root}/tree", recursive=True)
+    assert not file_system.exists(f"{root}/tree")
+
+
+def test_glob_fails_only_for_a_directory_that_can_match(file_system, root, monkeypatch):
+    file_system.pipe({f"{root}/{name}/a.csv": b"1" for name in ("line-1", "private")})
+    read_directory = file_system.client._read_directory
+
+    def refuse_or_read(path):
+        if path.endswith("private"):
+            raise OSError(errno.EACCES, path)
+        return read_directory(path)
+
+    monkeypatch.setattr(file_system.client, "_read_directory", refuse_or_read)
+    assert file_system.glob(f"{root}/line-*/*.csv") == [f"{root}/line-1/a.csv"]
+    with pytest.raises(StorageError):
+        file_system.glob(f"{root}/*/*.csv")

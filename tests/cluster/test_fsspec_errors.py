@@ -100,3 +100,10 @@ def test_first_connection_reports_its_failure(tmp_path):
     mapping = SeamFileSystem(tmp_path / "absent.toml").get_mapper("/line.zarr")
     with pytest.raises(Exception, match="absent.toml"):
         mapping.getitems(["0.0"], on_error="omit")
+
+
+@pytest.mark.xfail(reason="fsspec's mappings hide errors of rm()", raises=pytest.fail.Exception)
+def test_refused_deletion_of_a_chunk_is_an_error(array):
+    array.store.fs.client.protect("/line.zarr/samples/1.0")
+    with pytest.raises(Exception, match="protected"):
+        array.resize(10, 10)

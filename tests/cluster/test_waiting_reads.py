@@ -4,11 +4,12 @@ import contextlib
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 import seamfs
-from local_cluster import pause_processes
+from local_cluster import pause_processes, wait_until
 
 pytestmark = pytest.mark.loads_library
 
@@ -24,10 +25,19 @@ def save_bytes(file, data, offset):
     file.fsync()
 
 
+def has_stopped(process_id):
+    """All threads run on after SIGSTOP, until one of them has taken the signal."""
+    return "State:\tT" in Path(f"/proc/{process_id}/status").read_text()
+
+
+@contextlib.contextmanager
 def pause_servers(cluster):
     servers = [node for node in cluster.list_nodes() if node.startswith("server")]
     cluster.allow_failures(*servers)
-    return pause_processes([cluster.get_process_id(server) for server in servers])
+    process_ids = [cluster.get_process_id(server) for server in servers]
+    with pause_processes(process_ids):
+        wait_until(lambda: all(map(has_stopped, process_ids)))
+        yield
 
 
 def test_follow_drops_records_that_it_read_before_a_wait(cluster, unique_name, monkeypatch):

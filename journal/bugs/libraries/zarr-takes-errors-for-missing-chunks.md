@@ -15,6 +15,9 @@
   with the same cluster file repeats its connection through an outage. A first connection still fails, so that a wrong address gives an error.
 - **Rejected.** A subclass of `FSMap` would have kept `OSError` for `cat` and `ls`, but `fsspec.get_mapper` constructs the base class without asking the driver.
   Giving the `ConnectionError` its errno made `exists` take a missing cluster file for a missing file, which an old test caught.
-- **Tests.** `test_fsspec_errors.py`. All five failed before.
+- **A regression,** found by the next tester: `glob` failed at a private directory that its pattern could not match, because fsspec lists all directories to the pattern's depth.
+  Such a directory's error is now ignored.
+- **Tests.** `test_fsspec_errors.py`. Its first five tests failed before.
 - **Cost.** Programs that catch `OSError` around `cat` or `ls` must also catch `StorageError`. `find` fails at a directory that it may not list.
 - **Left.** fsspec's `FSMap.__delitem__` turns every exception of `rm` into `KeyError`, and `clear` ignores all, for every driver. zarr 2 then takes a refused deletion of a chunk for a successful one. No exception type avoids that.
+  `test_refused_deletion_of_a_chunk_is_an_error` is expected to fail.
