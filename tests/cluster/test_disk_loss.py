@@ -131,6 +131,30 @@ def test_accepted_loss_does_not_spread_to_the_second_copy(survey_cluster, tmp_pa
     assert (report["read_bytes"], report["sent_bytes"]) == (8 * MIB, 0)
 
 
+def test_copy_salvages_a_file_with_an_accepted_loss(survey_cluster, tmp_path):
+    copy = ("copy", f"{survey_cluster.client_file}:survey")
+    survey_cluster.kill_nodes("server-2")
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    run_seamfs(*copy, tmp_path / "intact")
+    salvage_after_disk_loss(survey_cluster, "survey")
+    with seamfs.Client(survey_cluster.client_file) as client, client.open("survey", "r+") as file:
+        file.truncate(8 * MIB)
+    for _ in range(2):
+        result = run_seamfs(*copy, tmp_path / "salvaged", "--salvage", check=False)
+        assert result.returncode == 2, result.stderr
+        assert f"offset={4 * MIB} length={4 * MIB} may be lost" in result.stderr
+    assert (tmp_path / "salvaged").read_bytes() == CONTENT[: 4 * MIB] + bytes(4 * MIB)
+    assert run_seamfs("verify", tmp_path / "salvaged", check=False).returncode == 2
+    assert run_seamfs(*copy, tmp_path / "salvaged", check=False).returncode == 1
+    assert run_seamfs(*copy, tmp_path / "intact", "--salvage", check=False).returncode == 1
+    assert (tmp_path / "intact").read_bytes() == CONTENT
+
+    save_range(survey_cluster, 4 * MIB, 8 * MIB)
+    run_seamfs(*copy, tmp_path / "salvaged")
+    run_seamfs("verify", tmp_path / "salvaged")
+    assert (tmp_path / "salvaged").read_bytes() == CONTENT
+
+
 def test_accepted_loss_reads_as_eio_until_the_file_is_repaired(survey_cluster):
     survey_cluster.kill_nodes("server-2")
     save_range(survey_cluster, 4 * MIB, 8 * MIB)

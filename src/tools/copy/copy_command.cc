@@ -75,13 +75,14 @@ Result<Location> resolve_destination(const Location& source, const LocationName&
   return is_directory ? destination->get_child(source.path.filename()) : *destination;
 }
 
-Result<TreeCopier> connect_copier(const LocationName& source_name,
-                                  const LocationName& destination_name, Context& context) {
+Result<std::unique_ptr<TreeCopier>> connect_copier(const LocationName& source_name,
+                                                   const LocationName& destination_name,
+                                                   Context& context) {
   const auto source = source_name.open();
   SEAMFS_RETURN_IF_ERROR(source);
   const auto destination = resolve_destination(*source, destination_name);
   SEAMFS_RETURN_IF_ERROR(destination);
-  return TreeCopier(*source, *destination, context);
+  return std::make_unique<TreeCopier>(*source, *destination, context);
 }
 
 Status run_stream(const CopyArguments& arguments, const LocationName& source_name,
@@ -131,7 +132,7 @@ Result<bool> run_transfer(const CopyArguments& arguments, Context& context) {
   auto copier = connect();
   SEAMFS_RETURN_IF_ERROR(copier);
   const std::jthread output = start_progress_output(context.progress);
-  return copier->run_to_completion();
+  return (*copier)->run_to_completion();
 }
 
 void print_summary(const CopyArguments& arguments, const Progress& progress) {
@@ -166,7 +167,9 @@ Result<int> run_copy(const CopyArguments& arguments) {
   // The calls then fail with EPIPE and EFBIG.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  Context context(*options);
+  RateLimiter limiter(options->bytes_per_second);
+  Progress progress;
+  Context context(*options, limiter, progress);
   const auto has_succeeded = run_transfer(arguments, context);
   SEAMFS_RETURN_IF_ERROR(has_succeeded);
   print_summary(arguments, context.progress);
@@ -210,7 +213,7 @@ void add_copy_command(CLI::App& app) {
       ->excludes(follow_flag, shard_option);
   command
       .add_flag("--salvage", options.salvages_source,
-                "Copy the intact parts of an interrupted or damaged copy; exit status 2")
+                "Copy the intact parts of an interrupted copy or a damaged file; exit status 2")
       ->excludes(follow_flag, shard_option);
   command
       .add_option("--undo-since", arguments->undo_time,

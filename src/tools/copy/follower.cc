@@ -35,7 +35,7 @@ std::vector<Metric> list_copy_metrics(const Progress& progress, TimePoint curren
 
 }  // namespace
 
-Result<bool> follow(const std::function<Result<TreeCopier>()>& connect,
+Result<bool> follow(const std::function<Result<std::unique_ptr<TreeCopier>>()>& connect,
                     const std::string& metrics_address, Progress& progress) {
   // The copy has all that the source had saved by then. Until the first round ends, the lag counts
   // from the start.
@@ -47,13 +47,13 @@ Result<bool> follow(const std::function<Result<TreeCopier>()>& connect,
     SEAMFS_RETURN_IF_ERROR(exporter);
   }
   install_stop_handler();
-  std::optional<TreeCopier> copier;
+  std::unique_ptr<TreeCopier> copier;
   while (true) {
     const bool is_last_round = is_stop_requested;
     const TimePoint start_time = Clock::now();
     if (!copier) {
       if (auto connected = connect()) {
-        copier.emplace(std::move(*connected));
+        copier = std::move(*connected);
       } else {
         progress.report_failure("cannot connect", connected.error());
       }

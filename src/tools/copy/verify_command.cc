@@ -44,7 +44,8 @@ Status verify_attributes(const Location& location, const Document& manifest, boo
   if (!*status) return make_error(ENOENT, "it is missing");
   const Attributes& actual = (*status)->attributes;
   AttributeNames names;
-  if (is_cluster || (*status)->identity == manifest.copy_identity) {
+  if (is_cluster || ((*status)->identity == manifest.copy_identity &&
+                     location.store->stores_owners(location.path))) {
     names = manifest.applied_attributes;
   }
   if (is_complete) names.merge(list_user_attributes(is_cluster ? manifest.attributes : actual));
@@ -73,7 +74,7 @@ enum class Membership { kUnknown, kRecorded, kForeign };
 class TreeVerifier {
  public:
   explicit TreeVerifier(const VerifyArguments& arguments)
-      : arguments_(arguments), context_(arguments.options) {}
+      : arguments_(arguments), context_(arguments.options, limiter_, progress_) {}
 
   Result<int> run(const Location& root) {
     const auto attributes = find_entry(root);
@@ -216,6 +217,8 @@ class TreeVerifier {
   }
 
   const VerifyArguments& arguments_;
+  RateLimiter limiter_{0};
+  Progress progress_;
   Context context_;
   Json files_ = Json::array();
   uint64_t manifest_count_ = 0;

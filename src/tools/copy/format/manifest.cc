@@ -43,6 +43,7 @@ void visit_fields(SegmentRecord& value, auto visit) {
 void visit_fields(Manifest& value, auto visit) {
   visit("state", value.state);
   visit("is_unfinished", value.is_unfinished);
+  visit("has_saved_state", value.has_saved_state);
   visit("attributes", value.attributes);
   visit("segment_digests", value.segment_digests);
   visit("is_salvaged", value.is_salvaged);

@@ -63,6 +63,8 @@ struct Manifest {
   State state = State::kUpdating;
   // The run that saved it had more to do: to complete it, or to confirm that it is no mixture.
   bool is_unfinished = false;
+  // A follower is updating it and has only added bytes, so the last saved state is still readable.
+  bool has_saved_state = false;
   Attributes attributes;
   // By the offset of each segment with written bytes: Contents::compute_digest().
   std::map<uint64_t, uint64_t> segment_digests;

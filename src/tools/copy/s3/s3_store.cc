@@ -178,9 +178,6 @@ class S3Store : public Store {
     return {};
   }
   Status create_node(const Path& /*path*/, const Attributes& /*attributes*/) override { return {}; }
-  Status set_extended_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
-    return {};
-  }
   Status set_attributes(const Path& /*path*/, const Attributes& /*attributes*/) override {
     return {};
   }

@@ -75,6 +75,9 @@ Result<ChangeList> list_cluster_changes(BlockingClient& client, HandleId handle,
                                         const FileLayout& layout, ByteRange range,
                                         const std::string& token, uint64_t unit) {
   Watermarks watermarks = parse_token(token);
+  if (watermarks.empty() && !token.empty()) {  // --salvage has marked it.
+    return list_cluster_changes(client, handle, layout, range, "", unit);
+  }
   const auto old_map = client.call(&Client::get_cluster_map);
   SEAMFS_RETURN_IF_ERROR(old_map);
   std::vector<GroupScan> scans;

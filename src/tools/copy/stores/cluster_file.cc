@@ -96,19 +96,44 @@ Result<ChangeList> ClusterFile::list_changes(ByteRange range, const std::string&
   return list_cluster_changes(client_, handle_, layout_, range, token, unit);
 }
 
-Status ClusterFile::read(Piece& piece) {
+Status ClusterFile::read(Piece& piece) { return read_piece(piece, nullptr); }
+
+Result<RangeSet> ClusterFile::read_remaining_bytes(Piece& piece) {
+  RangeSet lost_ranges;
+  SEAMFS_RETURN_IF_ERROR(read_piece(piece, &lost_ranges));
+  return lost_ranges;
+}
+
+Status ClusterFile::read_each_range(Piece& piece, Duration timeout, RangeSet& lost_ranges) {
+  for (const ByteRange range : piece.written.list_ranges()) {
+    for (const ByteRange part : list_units(RangeSet(range), kBlockBytes, range)) {
+      Status status = read_saved_ranges({piece.range, piece.buffer, RangeSet(part)}, timeout);
+      if (status) continue;
+      if (status.error().code != EIO) return status;
+      lost_ranges.insert(part);
+      piece.written.erase(part);
+    }
+  }
+  piece.fill_holes();
+  return {};
+}
+
+Status ClusterFile::read_piece(Piece& piece, RangeSet* lost_ranges) {
   // A timeout means a truncate since the listing, or a slow or absent server.
   for (Duration timeout = kMinReadTimeout;; timeout = std::min(2 * timeout, kMaxReadTimeout)) {
-    auto ranges = list_saved_ranges(piece.range);
+    auto ranges = list_saved_ranges(piece.range, lost_ranges);
     SEAMFS_RETURN_IF_ERROR(ranges);
     piece.written = std::move(*ranges);
     piece.fill_holes();
     Status status = read_saved_ranges(piece, timeout);
+    if (!status && status.error().code == EIO && lost_ranges != nullptr) {
+      status = read_each_range(piece, timeout, *lost_ranges);
+    }
     if (status || status.error().code != ETIMEDOUT) return status;
   }
 }
 
-Result<RangeSet> ClusterFile::list_saved_ranges(ByteRange range) {
+Result<RangeSet> ClusterFile::list_saved_ranges(ByteRange range, RangeSet* lost_ranges) {
   RangeSet ranges;
   bool has_accepted_loss = false;
   for (ByteRange rest = range; !rest.empty();) {
@@ -122,7 +147,10 @@ Result<RangeSet> ClusterFile::list_saved_ranges(ByteRange range) {
   if (!has_accepted_loss) return ranges;
   // A read fails with EIO for a hole that may be lost bytes (R8, D5).
   for (const ByteRange hole : ranges.list_gaps(range)) {
-    SEAMFS_RETURN_IF_ERROR(client_.call(&Client::read, handle_, hole));
+    const auto bytes = client_.call(&Client::read, handle_, hole);
+    if (bytes) continue;
+    if (bytes.error().code != EIO || lost_ranges == nullptr) return std::unexpected(bytes.error());
+    lost_ranges->insert(hole);
   }
   return ranges;
 }

@@ -25,6 +25,7 @@ class ClusterFile : public RegularFile, public LockFile {
   Result<ChangeList> list_changes(ByteRange range, const std::string& token,
                                   uint64_t unit) override;
   Status read(Piece& piece) override;
+  Result<RangeSet> read_remaining_bytes(Piece& piece) override;
   Status save_writes() override;
   Result<uint64_t> get_size() override;
   Status write(uint64_t offset, std::span<const std::byte> bytes) override;
@@ -33,7 +34,10 @@ class ClusterFile : public RegularFile, public LockFile {
   Status set_lock(uint64_t slot, int type, bool is_blocking) override;
 
  private:
-  Result<RangeSet> list_saved_ranges(ByteRange range);
+  // Unless `lost_ranges` is null, these add to it instead of failing with EIO.
+  Status read_piece(Piece& piece, RangeSet* lost_ranges);
+  Result<RangeSet> list_saved_ranges(ByteRange range, RangeSet* lost_ranges);
+  Status read_each_range(Piece& piece, Duration timeout, RangeSet& lost_ranges);
   Status read_saved_ranges(const Piece& piece, Duration timeout);
 
   BlockingClient& client_;

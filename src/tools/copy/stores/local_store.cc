@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <random>
 
@@ -80,6 +82,12 @@ Result<std::unique_ptr<LocalFile>> open_for_writing(const Path& path,
 class LocalStore : public Store {
  public:
   [[nodiscard]] std::string get_location(const Path& path) const override { return path; }
+  [[nodiscard]] bool stores_owners(const Path& path) const override {
+    constexpr std::array<int64_t, 5> kTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                            TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
+    struct statfs status{};
+    return statfs(path.c_str(), &status) == 0 && std::ranges::count(kTypes, status.f_type) > 0;
+  }
   [[nodiscard]] bool is_in_cluster(const Path& path) const override {
     const auto entry = LocalEntry::open(path);
     if (!entry) return false;
@@ -167,12 +175,6 @@ class LocalStore : public Store {
       return make_system_error("sync", path);
     }
     return {};
-  }
-
-  Status set_extended_attributes(const Path& path, const Attributes& attributes) override {
-    const auto entry = open_for_change(path, attributes.mode & S_IFMT);
-    SEAMFS_RETURN_IF_ERROR(entry);
-    return set_local_extended_attributes(*entry, attributes);
   }
 
   Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) override {

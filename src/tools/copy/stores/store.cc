@@ -26,6 +26,10 @@ Result<DirectoryNames> Store::list_source_directory(const Path& path) {
   return DirectoryNames{std::move(*names)};
 }
 
+Status Store::set_extended_attributes(const Path& path, const Attributes& /*attributes*/) {
+  return make_error(ENOTSUP, "{} is not in a cluster", quote_bytes(get_location(path)));
+}
+
 Status Store::create_hard_link(const Path& /*path*/, const Path& link_path) {
   return make_error(ENOTSUP, "{} cannot be a hard link", quote_bytes(get_location(link_path)));
 }

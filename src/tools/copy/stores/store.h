@@ -55,6 +55,13 @@ class SourceFile {
                                           uint64_t unit) = 0;
   // Fills the buffer of `piece` and sets `written`. Bytes beyond the file's end are holes.
   virtual Status read(Piece& piece) = 0;
+  // As read(), but the bytes that a cluster has lost become holes. Returns those that may be lost.
+  virtual Result<RangeSet> read_remaining_bytes(Piece& piece) {
+    SEAMFS_RETURN_IF_ERROR(read(piece));
+    return RangeSet();
+  }
+  // True if list_damage() names losses of the original, and not of a copy.
+  [[nodiscard]] virtual bool is_original() const { return false; }
   // Makes the writes that other nodes have cached visible to the calls above.
   virtual Status save_writes() { return {}; }
   // Returns nothing unless --salvage has met damage so far, and else the ranges that may lack bytes
@@ -142,6 +149,8 @@ class Store {
   [[nodiscard]] virtual bool is_in_cluster(const Path& /*path*/) const { return is_cluster(); }
   // False if directories, symbolic links and attributes exist only in manifests.
   [[nodiscard]] virtual bool is_file_system() const { return true; }
+  // False if the owner and the mode of `path` may come from the options of its mount.
+  [[nodiscard]] virtual bool stores_owners(const Path& /*path*/) const { return is_cluster(); }
   [[nodiscard]] virtual uint64_t get_max_file_bytes() const { return kMaxFileBytes; }
 
   // No method follows a symbolic link below the path that the command line names.
@@ -166,12 +175,12 @@ class Store {
   // Creates a symbolic link or a special file, and replaces an existing one of its type. Fails with
   // ENOTSUP if only a manifest can hold that special file.
   virtual Status create_node(const Path& path, const Attributes& attributes) = 0;
-  // These two are for a cluster.
+  // These three are for a cluster.
+  virtual Status set_extended_attributes(const Path& path, const Attributes& attributes);
   virtual Status create_hard_link(const Path& path, const Path& link_path);
   virtual Status remove_hard_link(const Path& link_path);
   // Sets all that the store supports, except the size. Only root sets the owner.
   virtual Status set_attributes(const Path& path, const Attributes& attributes) = 0;
-  virtual Status set_extended_attributes(const Path& path, const Attributes& attributes) = 0;
 
   virtual Result<std::unique_ptr<LockFile>> open_lock_file(const Path& path) = 0;
   virtual Result<std::unique_ptr<SourceFile>> open_file(const Path& path) = 0;

@@ -25,13 +25,16 @@ struct CopyOptions {
 
 // What all files of one command share.
 struct Context {
-  explicit Context(const CopyOptions& copy_options)
-      : options(copy_options), limiter(options.bytes_per_second), buffers(options.job_count) {}
+  Context(const CopyOptions& copy_options, RateLimiter& shared_limiter, Progress& shared_progress)
+      : options(copy_options),
+        limiter(shared_limiter),
+        progress(shared_progress),
+        buffers(options.job_count) {}
 
   const CopyOptions options;
-  RateLimiter limiter;
+  RateLimiter& limiter;
+  Progress& progress;
   BufferPool buffers;
-  Progress progress;
 };
 
 }  // namespace seamfs::copy

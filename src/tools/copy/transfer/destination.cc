@@ -122,6 +122,7 @@ Result<bool> Destination::check_ownership(SourceFile& source, const std::string&
     manifest_.assembled_digest = 0;
   }
   is_uncertain_ = true;
+  manifest_.has_saved_state = false;
   manifest_.token.clear();
   ++manifest_.epoch;
   return is_other_file;
@@ -351,6 +352,7 @@ Status Destination::begin_update() {
     SEAMFS_RETURN_IF_ERROR(set_manifest_lock(F_UNLCK));
   } else if (manifest_.state != State::kUpdating) {
     SEAMFS_RETURN_IF_ERROR(check_stamp());
+    manifest_.has_saved_state = context_.options.is_following && !manifest_.is_salvaged;
     SEAMFS_RETURN_IF_ERROR(save_state(State::kUpdating));
   }
   replaced_bytes_.emplace(file_, manifest_.attributes.size);
@@ -362,6 +364,11 @@ Status Destination::keep_bytes(const Piece& piece, const RangeSet& ranges) {
   SEAMFS_RETURN_IF_ERROR(begin_update());
   if (const std::lock_guard lock(mutex_); !has_replaced_bytes_) {
     SEAMFS_RETURN_IF_ERROR(keep_state(kMaxFileBytes));
+    if (std::exchange(manifest_.has_saved_state, false)) {
+      const Status status = directory_.save_manifest(manifest_);
+      manifest_.has_saved_state = !status;
+      SEAMFS_RETURN_IF_ERROR(status);
+    }
     has_replaced_bytes_ = true;
   }
   if (context_.options.discards_replaced_bytes) return {};
@@ -427,6 +434,7 @@ Status Destination::rewind(uint64_t offset) {
       get_unit_range(offset, data_->get_traits().is_in_place ? kBlockBytes : kPieceBytes).begin;
   SEAMFS_RETURN_IF_ERROR(begin_update());
   has_replaced_bytes_ = true;
+  manifest_.has_saved_state = false;
   // The segments above `offset` have to be visited again, also after an interruption.
   manifest_.token.clear();
   SEAMFS_RETURN_IF_ERROR(save_manifest(State::kUpdating));
@@ -477,6 +485,7 @@ Status Destination::commit(Manifest manifest) {
   manifest_.segment_digests = std::move(manifest.segment_digests);
   manifest_.token = std::move(manifest.token);
   manifest_.is_salvaged = manifest.is_salvaged;
+  manifest_.has_saved_state = false;
   is_uncertain_ = needs_verification_ = false;
   replaced_bytes_.reset();
   const bool has_replaced_bytes = std::exchange(has_replaced_bytes_, false);

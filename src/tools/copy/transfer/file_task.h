@@ -20,11 +20,12 @@ struct FileState {
 };
 
 struct FileTask : PlannedFile {
-  FileState state;
+  bool was_saved = false;  // By an earlier round.
   std::string listed_stamp;
   bool needs_manifest = false;
   Replacement replacement = Replacement::kNone;
 
+  FileState state;  // While the task runs.
   Status status;
   bool has_vanished = false;            // The source has, since the listing.
   bool is_new_copy = false;             // No earlier round had saved it, or that copy was lost.

@@ -304,6 +304,13 @@ Status disown_replaced_bytes(const Location& file) {
   return save_earlier_state(file, compute_checksum(format_current_time()), {.is_other_file = true});
 }
 
+std::unique_ptr<SourceFile> undo_growth(std::unique_ptr<SourceFile> source, const Location& file,
+                                        const Attributes& attributes, Context& context) {
+  const EarlierState state{.attributes = attributes, .removed_offset = attributes.size};
+  return std::make_unique<UndoneFile>(std::move(source), file, std::vector{Change{.state = state}},
+                                      context);
+}
+
 Result<std::unique_ptr<SourceFile>> undo_replacements(std::unique_ptr<SourceFile> source,
                                                       const Location& file, Context& context) {
   auto changes = list_kept_changes(file, *context.options.undo_time);

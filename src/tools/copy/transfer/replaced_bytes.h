@@ -29,6 +29,9 @@ Status save_earlier_state(const Location& file, uint64_t key, EarlierState state
 // Excludes all that was kept so far from undo_replacements(), before another file gets the name.
 Status disown_replaced_bytes(const Location& file);
 
+// Returns `source`, the copy at `file`, up to the size in `attributes`, and with those.
+std::unique_ptr<SourceFile> undo_growth(std::unique_ptr<SourceFile> source, const Location& file,
+                                        const Attributes& attributes, Context& context);
 // Returns `source`, the copy at `file`, with the bytes and attributes that were replaced from the
 // context's undo_time on. Bytes that were added stay, except beyond an
 // EarlierState::removed_offset.

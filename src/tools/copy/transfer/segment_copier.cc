@@ -130,7 +130,7 @@ Status SegmentCopier::verify_retained_bytes(const std::vector<PieceTask>& tasks)
   } else {
     auto stored_data = data_.list_data(range_, kChunkBytes);
     SEAMFS_RETURN_IF_ERROR(stored_data);
-    changes.ranges = std::move(*stored_data);
+    insert_ranges(*stored_data, changes.ranges);
   }
   RangeSet& ranges = changes.ranges;
   for (const ByteRange range :
@@ -164,6 +164,7 @@ Status SegmentCopier::copy_piece(PieceTask& task) {
   Piece piece{task.range, buffer.get()};
   SEAMFS_RETURN_IF_ERROR(source_.read(piece));
   if (repeats_salvage_ && traits_.is_readable) SEAMFS_RETURN_IF_ERROR(add_salvaged_bytes(piece));
+  SEAMFS_RETURN_IF_ERROR(check_lost_bytes(piece));
   const Contents contents = Contents::from_piece(piece);
   const auto ranges = traits_.is_in_place ? prepare_in_place(task, piece, contents)
                                           : prepare_upload(task, piece, contents);
@@ -183,6 +184,18 @@ Status SegmentCopier::copy_piece(PieceTask& task) {
   record_.contents.replace(piece.range, contents);
   if (task.is_written && !traits_.is_in_place) {
     record_.upload_generations[piece.range.begin] = destination_.get_manifest().assembly_count;
+  }
+  return {};
+}
+
+Status SegmentCopier::check_lost_bytes(const Piece& piece) const {
+  if (!source_.is_original()) return {};
+  for (const ByteRange lost : source_.list_damage().value_or(RangeSet()).list_ranges(piece.range)) {
+    if (is_subset(old_record_.contents.written, piece.written, lost)) continue;
+    return make_error(EEXIST,
+                      "refusing to overwrite {}, which has bytes within offset={} length={} that "
+                      "its source has lost; choose another destination",
+                      destination_.get_location().quote(), lost.begin, lost.size());
   }
   return {};
 }

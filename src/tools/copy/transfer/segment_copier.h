@@ -28,6 +28,8 @@ class SegmentCopier {
   Status verify_retained_bytes(const std::vector<PieceTask>& tasks);
   Status update_copy_token();
   Status copy_piece(PieceTask& task);
+  // Fails if the copy has bytes of `piece` that the original has lost.
+  [[nodiscard]] Status check_lost_bytes(const Piece& piece) const;
   // Fills the holes of `piece` with the bytes that an earlier run has salvaged.
   Status add_salvaged_bytes(Piece& piece);
   // These return the ranges to write, after keeping the bytes that this will replace.

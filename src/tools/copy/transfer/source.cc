@@ -3,6 +3,7 @@
 #include "shared/common/escape.h"
 #include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/hard_links.h"
+#include "tools/copy/transfer/lossy_file.h"
 #include "tools/copy/transfer/record_recovery.h"
 #include "tools/copy/transfer/replaced_bytes.h"
 
@@ -68,7 +69,7 @@ class CopiedFile : public SourceFile {
     }
     if (changes.token == token) return changes;
     changes.removed_offset = 0;
-    if (data_->get_traits().is_in_place && !is_salvaging()) {
+    if (data_->get_traits().is_in_place && !may_have_unrecorded_bytes()) {
       // Bytes that a program has written into the holes must not be skipped silently.
       auto stored_data = data_->list_data(range, unit);
       SEAMFS_RETURN_IF_ERROR(stored_data);
@@ -92,10 +93,12 @@ class CopiedFile : public SourceFile {
       const std::string_view state = unreadable_blocks->overlaps(block) ? "unreadable" : "damaged";
       const std::string detail =
           fmt::format("the {} offset={} length={}", state, block.begin, block.size());
-      if (!is_salvaging()) return make_mismatch_error(detail);
       // A hole has the same checksum as written zeros.
       const bool is_lost = unreadable_blocks->overlaps(block) && contents.written.overlaps(block);
-      if (!is_lost && contents.is_block_contained(piece, block)) continue;
+      if (may_have_unrecorded_bytes() && !is_lost && contents.is_block_contained(piece, block)) {
+        continue;
+      }
+      if (!is_salvaging()) return make_mismatch_error(detail);
       report_damage(detail + " becomes a hole", block);
       contents.written.erase(block);
     }
@@ -107,9 +110,13 @@ class CopiedFile : public SourceFile {
  private:
   [[nodiscard]] bool is_salvaging() const { return context_.options.salvages_source; }
 
+  [[nodiscard]] bool may_have_unrecorded_bytes() const {
+    return is_salvaging() || manifest_.state == Manifest::State::kUpdating;
+  }
+
   [[nodiscard]] std::string get_file_token() const {
     // The records of an interrupted copy change without its manifest, and so does the damage.
-    if (manifest_.state == Manifest::State::kUpdating || is_salvaging()) return open_time_;
+    if (may_have_unrecorded_bytes()) return open_time_;
     return fmt::format("{:016x}-{:016x}", manifest_.compute_digest(),
                        compute_checksum(manifest_.token));
   }
@@ -132,9 +139,17 @@ class CopiedFile : public SourceFile {
   }
 
   Status add_unlisted_segments() {
-    report_damage("it has no finished manifest, so it may lack bytes and attributes");
     auto segments = directory_.list_records();
     SEAMFS_RETURN_IF_ERROR(segments);
+    if (is_salvaging()) {
+      report_damage("it has no finished manifest, so it may lack bytes and attributes");
+    } else {
+      for (const ByteRange range : segments_.list_ranges()) {
+        if (segments->contains(range)) continue;
+        return make_error(EBADMSG, "a segment record in {} is missing",
+                          directory_.get_location().quote());
+      }
+    }
     segments_ = std::move(*segments);
     for (const ByteRange segment : list_units(segments_, kSegmentBytes)) {
       if (segment.end <= manifest_.attributes.size) continue;
@@ -221,15 +236,24 @@ Result<std::unique_ptr<SourceFile>> open_current_state(const Location& file, boo
   }
   const auto is_plain = *manifest ? is_plain_cluster_file(file, **manifest, context.options) : true;
   SEAMFS_RETURN_IF_ERROR(is_plain);
-  if (*is_plain) return file.store->open_file(file.path);
-  if ((*manifest)->state == Manifest::State::kUpdating && !context.options.salvages_source) {
+  if (*is_plain) {
+    auto source = file.store->open_file(file.path);
+    if (!source || !context.options.salvages_source || !file.store->is_cluster()) return source;
+    return salvage_cluster_file(std::move(*source), file, context.progress);
+  }
+  const bool needs_saved_state =
+      (*manifest)->state == Manifest::State::kUpdating && !context.options.salvages_source;
+  if (needs_saved_state && (!(*manifest)->has_saved_state || context.options.is_following)) {
     return make_error(EBUSY,
                       "it is a copy that was interrupted or is being updated. Finish that copy, or "
                       "pass --salvage to get what has arrived");
   }
-  auto source = std::make_unique<CopiedFile>(file, std::move(**manifest), context);
+  auto source = std::make_unique<CopiedFile>(file, **manifest, context);
   SEAMFS_RETURN_IF_ERROR(source->open());
-  return source;
+  if (!needs_saved_state) return source;
+  fmt::print(stderr, "seamfs: {} is taken as its follower last saved it; --salvage may add more\n",
+             file.quote());
+  return undo_growth(std::move(source), file, (*manifest)->attributes, context);
 }
 
 }  // namespace

@@ -97,18 +97,19 @@ bool TreeCopier::run_to_completion() {
 }
 
 std::optional<Location> TreeCopier::find_changed_directory() {
-  for (const auto& [directory, stamp] : source_stamps_) {
-    if (stamp.empty()) continue;
-    const auto status = directory.store->get_status(directory.path);
-    if (!status || !*status || (*status)->stamp != stamp) return directory;
+  for (const ListedDirectory& directory : listed_directories_) {
+    if (directory.stamp.empty()) continue;
+    const auto status = source_.store->get_status(directory.source.path);
+    if (!status || !*status || (*status)->stamp != directory.stamp) return directory.source;
   }
   return has_vanished_entry_ ? std::optional(source_) : std::nullopt;
 }
 
 void TreeCopier::probe_copies() {
-  auto entry = states_.upper_bound(last_probed_path_);
-  for (size_t count = std::min(kProbeCount, states_.size()); count > 0; --count, ++entry) {
-    if (entry == states_.end()) entry = states_.begin();
+  const auto& states = states_.get_states();
+  auto entry = states.upper_bound(last_probed_path_);
+  for (size_t count = std::min(kProbeCount, states.size()); count > 0; --count, ++entry) {
+    if (entry == states.end()) entry = states.begin();
     last_probed_path_ = entry->first;
     const FileState& state = entry->second;
     if (!is_copy_unchanged({destination_.store, state.copy_path}, state)) return forget_copies();
@@ -117,7 +118,7 @@ void TreeCopier::probe_copies() {
 
 void TreeCopier::forget_copies() {
   has_last_round_succeeded_ = false;
-  states_.clear();
+  states_.get_states().clear();
   copied_directories_.clear();
 }
 
@@ -125,7 +126,7 @@ bool TreeCopier::copy_tree() {
   Progress& progress = context_.progress;
   const uint64_t old_failure_count = progress.failure_count;
   destination_inode_number_ = 0;
-  source_stamps_.clear();
+  listed_directories_.clear();
   retained_entries_.clear();
   has_vanished_entry_ = has_new_copy_ = false;
   const auto attributes = find_entry(source_);
@@ -142,20 +143,28 @@ bool TreeCopier::copy_tree() {
     add_entry(source_, destination_, **attributes, status ? status->stamp : "",
               /*needs_manifest=*/false);
   }
-  states_.clear();
+  std::set<Path> listed_paths;
+  for (const FileTask& task : files_) listed_paths.insert(task.source.path);
+  std::erase_if(states_.get_states(),
+                [&](const auto& entry) { return !listed_paths.contains(entry.first); });
   if (destination_.store->is_cluster()) plan_links();
-  copy_files([](const FileTask& task) { return task.needs_copy == true; });
+  {
+    const std::jthread recent_changes =
+        is_completing_
+            ? std::jthread()
+            : start_copying_recent_changes(listed_directories_, states_, recent_context_);
+    copy_files([](const FileTask& task) { return task.needs_copy == true; });
+  }
   replace_moved_files();
   std::set<Path> refused_links;
   for (const FileTask& task : files_) {
     for (const Location& link : task.refused_links) refused_links.insert(link.path);
   }
   copy_files([&](const FileTask& task) { return refused_links.contains(task.destination.path); });
-  for (FileTask& task : std::exchange(files_, {})) {
+  for (const FileTask& task : std::exchange(files_, {})) {
     if (is_refused(task)) progress.report_failure(task.source.quote(), task.status.error());
     has_new_copy_ |= task.is_new_copy;
     has_vanished_entry_ |= task.has_vanished;
-    if (task.state.has_copy()) states_[task.source.path] = std::move(task.state);
   }
   for (const auto& [directory, manifest] : std::exchange(directories_, {})) {
     if (const Status status = complete_directory_copy(directory, manifest); !status) {
@@ -169,7 +178,7 @@ bool TreeCopier::copy_tree() {
 
 void TreeCopier::copy_files(const std::function<bool(const FileTask&)>& is_selected) {
   const auto count_pending_bytes = [&](const FileTask& task) -> uint64_t {
-    return context_.options.is_following || task.state.has_copy() ? 0 : task.attributes.size;
+    return context_.options.is_following || task.was_saved ? 0 : task.attributes.size;
   };
   std::vector<FileTask*> tasks;
   uint64_t byte_count = 0;
@@ -187,9 +196,10 @@ void TreeCopier::copy_files(const std::function<bool(const FileTask&)>& is_selec
 }
 
 void TreeCopier::run_task(FileTask& task) {
-  task.status = is_completing_ ? complete_file(task, context_) : follow_file(task, context_);
+  states_.run_task(task, /*is_blocking=*/true, [&] {
+    return is_completing_ ? complete_file(task, context_) : follow_file(task, context_);
+  });
   if (task.status) return;
-  task.state = {};
   if (has_vanished(task.source, task.status, task.needs_manifest)) {
     task.has_vanished = true;
   } else if (!is_refused(task)) {
@@ -211,7 +221,7 @@ void TreeCopier::replace_moved_files() {
         saved_identities.contains(get_file_identity((*manifest)->source_identity));
     const bool has_links = !(*manifest)->attributes.link_group.empty() ||
                            (*status && !(*status)->attributes.link_group.empty());
-    if (!has_links || source_stamps_.empty()) return is_saved;
+    if (!has_links || listed_directories_.empty()) return is_saved;
     if (!copied_files) {
       auto files = list_copied_files(destination_);
       SEAMFS_RETURN_IF_ERROR(files);
@@ -223,9 +233,8 @@ void TreeCopier::replace_moved_files() {
   };
   // Each replacement may free another name, as after a rotation of logs.
   for (bool has_progress = true; has_progress;) {
-    for (const FileTask& task : files_) {
-      if (task.state.has_copy()) saved_identities.insert(task.state.file_identity);
-    }
+    for (const auto& [path, state] : states_.get_states())
+      saved_identities.insert(state.file_identity);
     std::set<const FileTask*> selected_tasks;
     for (FileTask& task : files_) {
       if (!is_refused(task) || task.replacement == Replacement::kUnsealed) continue;
@@ -244,10 +253,10 @@ void TreeCopier::add_entry(const Location& source, const Location& destination,
                            const Attributes& attributes, const std::string& stamp,
                            bool needs_manifest) {
   if (S_ISREG(attributes.mode)) {
-    FileState& state = states_[source.path];
+    const bool was_saved = states_.get_states().contains(source.path);
     files_.push_back(
-        {{source, destination, attributes, state.has_copy()},
-         std::move(state),
+        {{source, destination, attributes, was_saved},
+         was_saved,
          stamp,
          needs_manifest,
          context_.options.allows_replacement ? Replacement::kUnprotected : Replacement::kNone});
@@ -286,7 +295,6 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
                                      {EEXIST, "another name has the same key; rename one of them"});
     listing->entries.erase(name);
   }
-  source_stamps_.emplace_back(source, listing->stamp);
   if (listing->has_vanished_entry) has_vanished_entry_ = true;
   std::optional<DirectoryManifest> manifest;
   DirectoryManifest outline{.attributes = listing->attributes,
@@ -318,6 +326,8 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
     add_entry(source.get_child(name), destination.get_child(name), attributes,
               listing->entry_stamps[name], listing->recorded_names.contains(name));
   }
+  listed_directories_.push_back(
+      {source, destination, listing->stamp, std::move(listing->entry_stamps)});
   if (!manifest) return {};
   for (const auto& [name, attributes] : manifest->entries) {
     if (!is_completing_ || !attributes.has_contents() || listing->entries.contains(name)) continue;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/copy/transfer/file_task.h"
+#include "tools/copy/transfer/recent_changes.h"
 #include "tools/copy/transfer/retained_entries.h"
 #include "tools/copy/transfer/source_directory.h"
 
@@ -10,7 +10,10 @@ namespace seamfs::copy {
 class TreeCopier {
  public:
   TreeCopier(Location source, Location destination, Context& context)
-      : source_(std::move(source)), destination_(std::move(destination)), context_(context) {}
+      : source_(std::move(source)),
+        destination_(std::move(destination)),
+        context_(context),
+        recent_context_(context.options, context.limiter, context.progress) {}
 
   // Runs a follower's round, which copies all that has changed before the call. Returns false if an
   // entry has failed.
@@ -43,8 +46,9 @@ class TreeCopier {
   Location destination_;
   uint64_t destination_inode_number_ = 0;  // 0 until this round has found the destination.
   Context& context_;
-  bool is_completing_ = false;        // In run_to_completion().
-  std::map<Path, FileState> states_;  // By source path, from the last round.
+  Context recent_context_;      // With buffers that a backlog does not hold.
+  bool is_completing_ = false;  // In run_to_completion().
+  FileStates states_;
   Path last_probed_path_;
   bool has_last_round_succeeded_ = false;
   // By source path: the directories that earlier rounds have copied, without their files'
@@ -55,7 +59,7 @@ class TreeCopier {
   // Of the current round.
   std::vector<FileTask> files_;
   std::vector<std::pair<Location, DirectoryManifest>> directories_;  // Children come first.
-  std::vector<std::pair<Location, std::string>> source_stamps_;      // Of the directories.
+  std::vector<ListedDirectory> listed_directories_;
   std::vector<RetainedEntry> retained_entries_;
   bool has_vanished_entry_ = false;
   bool has_new_copy_ = false;

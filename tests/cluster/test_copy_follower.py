@@ -1,0 +1,66 @@
+"""A follower's copy stays usable and current during its long rounds."""
+
+# The fixtures are imported.
+# ruff: noqa: F401, F811
+
+import os
+
+from local_cluster import wait_until
+from test_copy import (
+    MIB,
+    PIECE_SIZE,
+    Directory,
+    destination,
+    expect_failure,
+    isolate_aws_settings,
+    list_written_ranges,
+    restored,
+    run_copy,
+    s3,
+    s3_server,
+    source,
+    start_copy,
+    write_at,
+)
+
+
+def get_state(directory, name):
+    return directory.read_manifest(name).get("state")
+
+
+def test_follower_that_was_killed_during_a_round_leaves_its_last_state(
+    source, destination, restored
+):
+    source.write("line", b"record")
+    with start_copy(source.location, destination.location, "--follow", "--bandwidth", "1MB"):
+        wait_until(lambda: get_state(destination, "line") == "complete")
+        write_at(source.path / "line", 6, os.urandom(8 * MIB))
+        if destination.path:
+            wait_until(lambda: (destination.path / "line").stat().st_size > 6)
+        wait_until(lambda: get_state(destination, "line") == "updating")
+    saved_size = destination.read_manifest("line")["attributes"]["size"]
+    run_copy(destination.location, restored.location)
+    assert restored.read("line") == source.read("line")[:saved_size]
+    assert list_written_ranges(restored / "line")[0][1] >= 6
+
+
+def test_follower_that_was_killed_during_an_overwrite_leaves_no_mixture(source, restored, tmp_path):
+    copy = Directory(tmp_path / "copy", tmp_path / "copy")
+    source.write("line", bytes(4 * MIB))
+    run_copy(source.location, copy.location)
+    write_at(source.path / "line", 0, b"x" * 4 * MIB)
+    with start_copy(source.location, copy.location, "--follow", "--bandwidth", "500KB"):
+        wait_until(lambda: copy.read("line").startswith(b"x"))
+    expect_failure("interrupted", "copy", copy.location, restored.location)
+
+
+def test_backlog_does_not_delay_a_recording(source, tmp_path):
+    copy = Directory(tmp_path / "copy", tmp_path / "copy")
+    source.write("backlog", os.urandom(PIECE_SIZE))
+    options = ("--follow", "--jobs", 1, "--bandwidth", "250KB")
+    with start_copy(source.location, copy.location, *options):
+        wait_until(lambda: get_state(copy, "backlog"))
+        for offset in (0, 6):
+            write_at(source.path / "line", offset, b"record")
+            wait_until(lambda: copy.read("line") == source.read("line"))
+        assert get_state(copy, "backlog") == "updating"
