@@ -1,6 +1,7 @@
 // Corrupt, missing and revived records in the metadata store (M6).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenarios/metadata_recovery_fixture.h"
 
@@ -106,6 +107,14 @@ TEST_F(RevivedEntryTest, RenamedFileKeepsOnlyItsNewName) {
   EXPECT_EQ(get_error_code(remove_entry("old")), ENOENT);
   EXPECT_THAT(list_names(), testing::ElementsAre("new"));
   ASSERT_OK(verify_file("new"));
+}
+
+// A known issue, which is expected to fail. See journal/decisions/deletion-proofs-in-managers.md.
+TEST_F(RevivedEntryTest, ListingOmitsTheOldNameBeforeAnyCallUsesIt) {
+  save_file("old");
+  revive_entry_after([this] { return rename_entry(kRootInode, "old", kRootInode, "new"); });
+  const bool lists_old_name = std::ranges::count(list_names(), "old") != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lists_old_name), "lists_old_name");
 }
 
 TEST_F(RevivedEntryTest, LastNameOfAFileStays) {
