@@ -18,7 +18,8 @@ Rows marked *fixed* lacked a proof in 0.4.0, and rows marked *open* still do. Th
 | A scrub merges a chunk | The extent is verified, of format 4, and on a streaming member | A finding |
 | `drop_corrupt_chunks` | An operator has accepted the loss in this very lease epoch | The group waits |
 | A truncate | The manager's record, saved on the primary's disk first | It waits |
-| A group skips a truncate | Neither the primary nor a streaming backup has the file (D7) | A detached backup repeats the probe. *Open:* an absent holder is not asked |
+| A group skips a truncate | Every holder is streaming, and none has the file (D7) | It commits the truncate. [*Fixed*](../bugs/replication/repair-restores-truncated-bytes.md) |
+| A write fills a hole of a write-once file | No finding and no unsalvaged loss covers it | It fails. [*Fixed*](../bugs/replication/write-once-bytes-that-cannot-be-read.md) |
 | A deleted file's chunks and fragments | A tombstone, saved on this disk first | They stay |
 | The tail is trimmed | Every member has the entries, or the memory limit | The member gets a resync |
 

@@ -85,6 +85,11 @@ seamfs_add_rule_test(U3.abandoned scenario_test
 seamfs_add_rule_test(D5.unlisted scenario_test
                      LostChunkTest.FullListOfFindingsCoversTheOtherDamagedFilesOnly)
 seamfs_add_rule_test(D6.file scenario_test LostFileStateTest.ScrubRestoresNoTruncatedBytes)
+seamfs_add_rule_test(D7.absent scenario_test
+                     LostFileStateTest.TruncateReachesTheOnlyHolderOfTheFileAfterItsAbsence)
+seamfs_add_rule_test(M14.loss scenario_test WriteOnceLossTest.LostRecordIsNoHoleUntilTheSalvage)
+seamfs_add_rule_test(M14.unreadable scenario_test
+                     WriteOnceLossTest.RepeatOfUnreadableBytesIsNoRefusedOverwrite)
 seamfs_add_rule_test(D7 scenario_test
                      LostFileStateTest.ScrubRestoresNoTruncatedBytesAfterALaterWrite)
 seamfs_add_rule_test(

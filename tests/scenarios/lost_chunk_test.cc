@@ -707,11 +707,22 @@ class LostFileStateTest : public ReplicaIntegrityTest {
   wire::Group group;
 };
 
-// No running replica has the file, so the group skips the truncate.
-TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytes) {
+TEST_F(LostFileStateTest, TruncateReachesTheOnlyHolderOfTheFileAfterItsAbsence) {
   delete_file_rows(group.targets(1));
   cluster.stop_server(group.targets(2));
   ASSERT_OK(file.truncate(0));
+  ASSERT_OK(save_range(file, {lost_range.end, lost_range.end + 10}));
+  cluster.start_server(group.targets(2));
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  EXPECT_EQ(open_reader().read(lost_range), std::string(lost_range.size(), '\0'));
+}
+
+// The running replicas lose the record of the truncate.
+TEST_F(LostFileStateTest, ScrubRestoresNoTruncatedBytes) {
+  cluster.stop_server(group.targets(2));
+  ASSERT_OK(file.truncate(0));
+  for (const int index : {0, 1}) delete_file_rows(group.targets(index));
   cluster.start_server(group.targets(2));
   ASSERT_TRUE(cluster.wait_for_full_replication());
   EXPECT_THAT(run_scrub(), ElementsAre(inode));

@@ -101,8 +101,8 @@ class Replicator {
   [[nodiscard]] virtual const replication::FindingList& get_findings(GroupId group) = 0;
   // True if a scrub has compared all replicas, so that the findings have every older difference.
   [[nodiscard]] virtual bool has_compared_all_replicas(GroupId group) = 0;
-  // The result is true if the file has a size on a streaming backup. EAGAIN: one was detached.
-  // The callback does not run once this target is no longer the primary.
+  // The result is true if the file has a size on a backup, or a holder is not streaming. EAGAIN:
+  // one was detached. The callback does not run once this target is no longer the primary.
   virtual void probe_backups(GroupId group, InodeId inode, Callback<bool> callback) = 0;
   // Orders a kWrite or kTruncate, assigns its version and applies it to the local store before
   // it returns. Succeeds once it is committed. A client's write must have passed check_space().

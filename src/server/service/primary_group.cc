@@ -291,9 +291,9 @@ void PrimaryGroup::submit_flush(Request request) {
   }
   const bool is_write_once = server.map.files.is_write_once(inode) && SEAMFS_RULE("M14");
   if (is_write_once) {
-    if (const Status status = check_own_stripes(request); !status) {
-      return request.fail(status.error());
-    }
+    Status status = check_own_stripes(request);
+    if (status) status = check_no_unsalvaged_loss(server.map, request);
+    if (!status) return request.fail(status.error());
     separate_repeated_extents(server.store, server.map, server.replicator.get_findings(id),
                               request);
     if (request.extents.empty()) return server.repeat_checker.check_flush(std::move(request));

@@ -2,10 +2,21 @@
 
 #include <algorithm>
 
+#include "shared/common/test_hooks.h"
+
 namespace seamfs::replication {
 
 void FileProbe::query_backups(InodeId inode, Callback<bool> callback) {
   Query query{.callback = std::move(callback)};
+  const auto can_answer = [this](TargetId target) {
+    const auto backup = backups_.get_backups().find(target);
+    return target == state_.context.target ||
+           (backup != backups_.get_backups().end() &&
+            backup->second.state == BackupState::State::kStreaming);
+  };
+  if (!std::ranges::all_of(list_holders(state_.group), can_answer) && SEAMFS_RULE("D7.absent")) {
+    return finish_query(std::move(query), true);
+  }
   for (const auto& [target, backup] : backups_.get_backups()) {
     if (backup.state != BackupState::State::kStreaming) continue;
     // A page without files, so the backup names the file if it has one.

@@ -72,8 +72,10 @@ void RepeatChecker::read_saved_extents(Comparison comparison) {
   auto handle_data = [this, chunk,
                       comparison = std::move(comparison)](const Result<ChunkData>& data) mutable {
     if (!data && data.error().code == ECANCELED) return retry_comparison(std::move(comparison));
-    // Bytes that cannot be read equal none.
-    if (!data || !check_read_for_stale_bytes(map_, chunk, *data)) {
+    const Status status =
+        data ? check_read_for_stale_bytes(map_, chunk, *data) : std::unexpected(data.error());
+    if (!status) {
+      comparison.flush->read_status = status;
       return finish_comparison(comparison, {});
     }
     compare_extents(std::move(comparison), data->extents);
@@ -120,21 +122,24 @@ void RepeatChecker::compare_bytes(Comparison comparison, const std::vector<ByteR
                                   const std::vector<Result<ExtentList>>& results,
                                   RangeSet equal_ranges) {
   bool has_absent_member = false;
-  bool has_failure = false;
+  Status read_status;
   for (size_t index = 0; index < ranges.size(); ++index) {
     const Result<ExtentList>& saved = results[2 * index];
     const Result<ExtentList>& flushed = results[2 * index + 1];
     if (!flushed) {
       comparison.flush->has_unreadable_stripe = true;
+    } else if (!saved && saved.error().code == EHOSTUNREACH) {
+      has_absent_member = true;
     } else if (!saved) {
-      (saved.error().code == EHOSTUNREACH ? has_absent_member : has_failure) = true;
+      read_status = std::unexpected(saved.error());
     } else if (has_same_bytes(saved->front(), flushed->front())) {
       equal_ranges.insert(ranges[index]);
     }
   }
-  if (has_absent_member || (has_failure && ++comparison.failure_count < kMaxFailureCount)) {
+  if (has_absent_member || (!read_status && ++comparison.failure_count < kMaxFailureCount)) {
     return retry_comparison(std::move(comparison));
   }
+  if (!read_status) comparison.flush->read_status = read_status;
   finish_comparison(comparison, equal_ranges);
 }
 
@@ -166,6 +171,11 @@ void RepeatChecker::respond(const Flush& flush) {
   // Nothing may refer to the stripe, so a collector may have deleted it. The client writes another.
   if (flush.has_unreadable_stripe) {
     return request.fail({kStripeClosed, "the stripe of the repeated bytes cannot be read"});
+  }
+  if (!flush.read_status && SEAMFS_RULE("M14.unreadable")) {
+    return request.fail(
+        {EIO, fmt::format("inode={} is write-once, and its saved bytes cannot be compared: {}",
+                          request.get_inode(), flush.read_status.error().message)});
   }
   wire::DataResponse response;
   for (const ByteRange range : flush.refused_ranges.list_ranges()) {

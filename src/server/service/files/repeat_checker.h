@@ -31,6 +31,7 @@ class RepeatChecker {
     size_t unfinished_count = 0;
     RangeSet refused_ranges;
     bool has_unreadable_stripe = false;  // Of the flushed references.
+    Status read_status;                  // Of the saved bytes.
   };
   // The repeated extents of one chunk.
   struct Comparison {

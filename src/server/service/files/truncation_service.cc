@@ -161,7 +161,8 @@ void TruncationService::probe_backups(InodeId inode, Callback<void> callback) {
     if (!has_file) return callback(std::unexpected(has_file.error()));
     if (!*has_file) return group_.server.replicator.wait_for_commit(group_.id, std::move(callback));
     lost_inodes_.insert(inode);
-    callback(make_error(EAGAIN, "only a backup has inode={}", inode));
+    callback(make_error(EAGAIN, "a backup may have inode={}", inode));
+    group_.schedule_advance();
   };
   group_.server.replicator.probe_backups(group_.id, inode, group_.scope.bind(std::move(finish)));
 }

@@ -31,6 +31,22 @@ Status check_own_stripes(const Request& flush) {
   return {};
 }
 
+Status check_no_unsalvaged_loss(const ClusterMap& map, const Request& flush) {
+  const GroupId group = flush.message.group();
+  const InodeId inode = flush.get_inode();
+  if (!map.get_unsalvaged_loss(group, inode).hides_sizes() || !SEAMFS_RULE("M14.loss")) return {};
+  const uint64_t lost_end = map.get_lost_end(group, inode);
+  const ByteRange lost{std::min(map.files.get_header_bytes(inode), lost_end), lost_end};
+  for (const Extent& extent : flush.extents) {
+    if (lost.empty() || !extent.get_range().overlaps(lost)) continue;
+    return make_error(EIO,
+                      "inode={} is write-once, and offset={} may have had saved bytes before the "
+                      "loss in group={}; `seamfs salvage` makes it writable",
+                      inode, extent.offset, group);
+  }
+  return {};
+}
+
 void separate_repeated_extents(Store& store, const ClusterMap& map,
                                const replication::FindingList& findings, Request& flush) {
   const InodeId inode = flush.get_inode();

@@ -17,6 +17,10 @@ RangeSet list_stored_ranges(Store& store, GroupId group, InodeId inode, ByteRang
 // Fails with EPERM if `flush` refers to a stripe of another session.
 Status check_own_stripes(const Request& flush);
 
+// Fails with EIO if `flush` may write over saved bytes that an accepted loss has turned into holes,
+// and no operator has salvaged the file since (R8).
+Status check_no_unsalvaged_loss(const ClusterMap& map, const Request& flush);
+
 // Leaves in flush.extents the parts that lie in holes or in the header, and moves the others to
 // flush.repeated_extents. Bytes that a replica was found to lack are no hole. Requires the index
 // rows that list_stored_ranges() reads for the extents.
