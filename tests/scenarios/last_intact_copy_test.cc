@@ -1,4 +1,6 @@
 // A copy or a finding is deleted only after a proof that nothing is lost with it (D2 to D4, D8).
+#include <gtest/gtest-spi.h>
+
 #include "scenarios/replica_integrity_fixture.h"
 #include "shared/placement/membership.h"
 
@@ -82,6 +84,18 @@ TEST_F(LastIntactCopyTest, SurplusCopyOfAnIntactGroupIsDeletedWithoutAResync) {
   EXPECT_FALSE(has_copy(backup));
   EXPECT_EQ(test_hooks::path_counts["replication.copy_verified"], 1);
   EXPECT_EQ(test_hooks::path_counts["manager.copy_retained"], 0);
+}
+
+// A known issue, which is expected to fail. See journal/decisions/deletion-proofs-in-servers.md.
+TEST_F(LastIntactCopyTest, SurplusCopyWithBytesThatNoScrubHasFoundMissingStays) {
+  cluster.stop_server(backup);
+  for (const TargetId target : {primary, other_backup}) {
+    delete_chunks(target, {kDamagedIndex, kDamagedIndex + 1});
+  }
+  ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
+  start_backup_as_draining();
+  const bool has_saved_bytes = has_copy(backup) || verify_damaged_range();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_saved_bytes), "has_saved_bytes");
 }
 
 TEST_F(LastIntactCopyTest, FindingOutlastsTheReplacementOfItsSource) {
