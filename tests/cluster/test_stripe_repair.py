@@ -96,6 +96,8 @@ def test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others(private
     assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
     cluster.wait_until_healthy()
     assert cluster.get_status()["affected_files"] == []
+    # The rewritten stripes stay for the destroyed disks until the operator gives those up.
+    assert "LOSE" not in run_seamfs("accept-loss", cluster.admin_file).stdout
 
     run_seamfs("drain", cluster.admin_file, 2, "--wait")
     wait_until(lambda: cluster.get_status()["servers"][2]["statistics"]["stored_bytes"] == 0)

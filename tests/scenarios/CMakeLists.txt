@@ -119,6 +119,8 @@ seamfs_add_rule_test(S6.permitted scenario_test
                      MissingDiskTest.PermittedRewritesDoNotSupersedeTheDisk)
 seamfs_add_rule_test(S6.conversion scenario_test
                      MissingDiskTest.ConversionOfInlineBytesDoesNotSupersedeTheDisk)
+seamfs_add_rule_test(S6.abandoned scenario_test
+                     MissingDiskTest.AbandonedDiskDoesNotWinWithReferencesToDeletedStripes)
 seamfs_add_rule_test(S5.rewritten scenario_test
                      MissingDiskTest.PermittedRewritesDoNotSupersedeTheDisk)
 seamfs_add_rule_test(D5.truncate scenario_test

@@ -106,9 +106,25 @@ TEST_F(MissingDiskTest, PermittedRewritesDoNotSupersedeTheDisk) {
   ASSERT_NO_FATAL_FAILURE(start_with_old_stripe());
   ASSERT_NO_FATAL_FAILURE(recover_without_last_write());
   ASSERT_NO_FATAL_FAILURE(permit_rewrites());
-  ASSERT_TRUE(administrator->accept_loss());
   cluster->run_for(120s);
   expect_restored_file();
+}
+
+TEST_F(MissingDiskTest, AbandonedDiskDoesNotWinWithReferencesToDeletedStripes) {
+  ASSERT_NO_FATAL_FAILURE(start_with_old_stripe());
+  const stripe::StripeAddress address = read_stored_stripes(*cluster).begin()->first;
+  ASSERT_NO_FATAL_FAILURE(recover_without_last_write());
+  ASSERT_NO_FATAL_FAILURE(permit_rewrites());
+  ASSERT_TRUE(administrator->accept_loss());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return !read_stored_stripes(*cluster).contains(address); }, 600s));
+  EXPECT_THAT(start_missing_server().discarded_targets(), ElementsAre(missing_target));
+  ASSERT_TRUE(administrator->accept_loss());
+  ASSERT_TRUE(cluster->wait_for_full_replication());
+  administrator->salvage_files();
+  EXPECT_EQ(get_error_code(verify_file()), EIO);
+  file_size = kBatchBytes;
+  ASSERT_OK(verify_file());
 }
 
 TEST_F(MissingDiskTest, ConversionOfInlineBytesDoesNotSupersedeTheDisk) {

@@ -8,6 +8,8 @@
   An `accept-loss` that only frees space no longer permits rewrites. The command and its dry run share `give_up_missing_disks`, and print its result.
   For a conflict they say whether the returned disk is kept or erased.
 - **The same mistake elsewhere.** The conversion of inline bytes always counted as a write, also after an accepted loss.
-- **Rejected.** Letting a second `accept-loss` release the rewritten stripes: the returned disk would win with references to deleted stripes, or need a rank of its own.
-- **Test.** `MissingDiskTest`, with the rules `S6.permitted`, `S5.rewritten` and `S6.conversion`, and `HistoryGapTest.AcceptLossReportsWhatItGivesUp`.
-- **Cost.** An idle group stores its rewritten stripes twice until its next write. After an `accept-loss` that only frees space, it does not clean or convert until then.
+- **Failed attempt.** At first only a write released the rewritten stripes. An idle cluster then kept them for good, also on a drained server, as
+  `test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others` showed. A second `accept-loss` now releases them, and that test runs it. The abandoned disk then ranks last,
+  because it would win with references to deleted stripes.
+- **Test.** `MissingDiskTest`, with the rules `S6.permitted`, `S5.rewritten`, `S6.abandoned` and `S6.conversion`, and `HistoryGapTest.AcceptLossReportsWhatItGivesUp`.
+- **Cost.** An idle group stores its rewritten stripes twice until its next write or the next `accept-loss`. After an `accept-loss` that only frees space, it does not clean or convert until then.

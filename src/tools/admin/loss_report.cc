@@ -102,10 +102,11 @@ std::string describe_outcomes(const Outcomes& outcomes) {
         format_groups(groups), get_disk_index(target), get_server_id(target)));
   }
   for (const auto& [target, groups] : outcomes.discarded) {
-    sentences.push_back(fmt::format(
-        "Groups {} ERASE the saved data that only disk {} of server-{} has, because another copy "
-        "has later writes. To keep that disk as it is, stop its server first.",
-        format_groups(groups), get_disk_index(target), get_server_id(target)));
+    sentences.push_back(
+        fmt::format("Groups {} ERASE the saved data that only disk {} of server-{} has, because "
+                    "they have changed "
+                    "without it. To keep that disk as it is, stop its server first.",
+                    format_groups(groups), get_disk_index(target), get_server_id(target)));
   }
   if (!outcomes.without_target.empty()) {
     sentences.push_back(
@@ -120,14 +121,14 @@ void print_missing_disk_effect(const wire::AcceptLossReply& effect) {
     fmt::print(
         "Groups {} let repair rewrite their stripes without a missing disk. Until a client writes "
         "to such a group, it also keeps the old stripes, so that the disk's saved data survives if "
-        "the disk returns.\n",
+        "the disk returns. Running this command again gives that up.\n",
         format_groups({groups.begin(), groups.end()}));
   }
   if (const auto& groups = effect.abandoning_groups(); !groups.empty()) {
     fmt::print(
         "Groups {} GIVE UP the missing disks with disk_id {:016x}, and delete the stripes to which "
-        "only these may refer. If one of them has saved writes that the others lack, the large "
-        "writes among them are lost even if it returns.\n",
+        "only these may refer. If one of them has saved writes that the others lack, those may be "
+        "lost even if it returns.\n",
         format_groups({groups.begin(), groups.end()}), fmt::join(effect.abandoned_disks(), ", "));
   }
 }
@@ -190,7 +191,8 @@ void assess_losses(const wire::ClusterStatus& status, Health& health) {
   if (!rewriting_groups.empty()) {
     health.notes.push_back(fmt::format(
         "Groups {} keep their rewritten stripes for a missing disk, until it returns or a client "
-        "writes to them.",
+        "writes to them. If it is lost for good, `seamfs accept-loss ADMIN_FILE` frees their "
+        "space.",
         format_groups(rewriting_groups)));
   }
   if (!retaining_groups.empty() && !status.map().stripe_sets().empty()) {

@@ -62,8 +62,30 @@ TEST(HistoryGapTest, AcceptLossReportsWhatItGivesUp) {
 
   EXPECT_THAT(accept_loss(/*is_repair_blocked=*/true).rewriting_groups(), ElementsAre(0));
   EXPECT_FALSE(may_supersede_absent_disk(map.groups[0]));
-  EXPECT_THAT(accept_loss(/*is_repair_blocked=*/false).abandoning_groups(), IsEmpty());
   EXPECT_TRUE(retains_stripes(map.groups[0], map.groups[0].gaps(0)));
+
+  EXPECT_THAT(accept_loss(/*is_repair_blocked=*/false).abandoned_disks(), ElementsAre(102));
+  EXPECT_FALSE(may_supersede_absent_disk(map.groups[0]));
+  EXPECT_FALSE(retains_stripes(map.groups[0], map.groups[0].gaps(0)));
+  EXPECT_THAT(accept_loss(/*is_repair_blocked=*/false).abandoning_groups(), IsEmpty());
+}
+
+// A failover puts its marker, with sequence 0, into the map as the commit point.
+TEST(HistoryGapTest, MarkerAfterAWriteDoesNotUndoAcceptLoss) {
+  constexpr Version kWrite{7, 1};
+  ClusterMap map;
+  wire::Group& group = map.groups[0] = make_group_without_disk(102);
+  raise_committed_version(group, {9, 0});
+  for (const bool is_repair_blocked : {true, false}) {
+    wire::AcceptLossReply effect;
+    group = give_up_missing_disks(map, is_repair_blocked, effect).at(0);
+    record_write_after_gaps(group, kWrite);
+    EXPECT_FALSE(may_supersede_absent_disk(group));
+  }
+  EXPECT_FALSE(retains_stripes(group, group.gaps(0)));
+  EXPECT_FALSE(record_write_after_gaps(group, kWrite));
+  add_recoveries(group);
+  EXPECT_TRUE(has_lost_history(group, kMissingCopy));
 }
 
 }  // namespace

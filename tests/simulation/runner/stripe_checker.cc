@@ -57,8 +57,7 @@ bool is_retained(const ClusterMap& map, const std::vector<StoredFragment>& fragm
              std::ranges::any_of(
                  group.gaps(),
                  [&](const wire::HistoryGap& gap) {
-                   return (!gap.absent_disks().empty() || gap.permits_rewrites()) &&
-                          manifest.revision() < gap.lease_epoch();
+                   return !gap.absent_disks().empty() && manifest.revision() < gap.lease_epoch();
                  });
     });
   }

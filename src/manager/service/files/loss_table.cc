@@ -50,7 +50,7 @@ void LossTable::handle_report(TargetId sender, const wire::GroupReport& report) 
     const Version version = decode_version(commit.version());
     if (raise_committed_version(group->second, version)) unsaved_groups_.insert(commit.group());
     // The repair or the collection of stripes may be waiting for this write (S6).
-    if (end_rewrite_permissions(group->second, version) ||
+    if (record_write_after_gaps(group->second, version) ||
         (blocked_rewrites && !may_supersede_absent_disk(group->second) &&
          SEAMFS_RULE("S6.first_write"))) {
       save_group(group->second);
