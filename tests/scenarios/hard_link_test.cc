@@ -9,7 +9,9 @@ namespace {
 
 class HardLinkTest : public MetadataRecoveryTest {
  protected:
-  HardLinkTest() : MetadataRecoveryTest({.client_count = 1, .manager = {.trash_retention = 60s}}) {}
+  HardLinkTest()
+      : MetadataRecoveryTest(
+            {.client_count = 2, .manager = {.trash_retention = 60s}, .admin_client_index = 1}) {}
 
   InodeId save_inode(const std::string& name) { return std::stoull(save_file(name)); }
   PendingCall<wire::Inode> start_link(InodeId inode, const std::string& name,
@@ -58,6 +60,17 @@ class HardLinkTest : public MetadataRecoveryTest {
       call.set_name(entry.path().substr(1));
       call.set_restored_id(entry.id());
     });
+  }
+  Result<wire::NamespaceReply> remove_permanently(const std::string& name) {
+    return send_call(kRootInode, [&](auto& call) {
+      call.set_name(name);
+      call.mutable_remove()->set_skips_trash(true);
+    });
+  }
+  Result<wire::NamespaceReply> purge_entry(const wire::AuditEvent& entry) {
+    wire::NamespaceRequest request;
+    request.set_purged_id(entry.id());
+    return execute_call(cluster, 1, request);
   }
   uint64_t get_trash_bytes() {
     cluster.run_for(5s);
@@ -141,16 +154,73 @@ TEST_F(HardLinkTest, SealDoesNotPreventTheRestoreOfAnEarlierName) {
   ASSERT_OK(verify_file("first"));
 }
 
-TEST_F(HardLinkTest, NameOfAPurgedFileCannotBeRestored) {
+TEST_F(HardLinkTest, PermanentRemovalOfTheLastNameKeepsAnEarlierOneRestorable) {
   ScriptedFile open_file(cluster, 0, "first");
   ASSERT_OK(save_range(open_file, kRange));
   ASSERT_OK(link_file(open_file.get_inode().id(), "second"));
   ASSERT_OK(remove_entry("first"));
-  ASSERT_OK(send_call(kRootInode, [](auto& call) {
-    call.set_name("second");
-    call.mutable_remove()->set_skips_trash(true);
-  }));
-  EXPECT_EQ(get_error_code(restore_entry(list_trash().at(0))), ENOENT);
+  cluster.run_for(5s);
+  ASSERT_OK(remove_permanently("second"));
+  ASSERT_OK(open_file.close());
+  EXPECT_EQ(get_trash_bytes(), kRange.size());
+  ASSERT_OK(restore_entry(list_trash().at(0)));
+  EXPECT_EQ(get_trash_bytes(), 0);
+  cluster.run_for(90s);
+  ASSERT_OK(verify_file("first"));
+}
+
+TEST_F(HardLinkTest, PermanentlyRemovedFileExpiresWithItsEarlierName) {
+  const InodeId inode = save_inode("first");
+  ASSERT_OK(link_file(inode, "second"));
+  ASSERT_OK(remove_entry("first"));
+  ASSERT_OK(remove_permanently("second"));
+  cluster.run_for(70s);
+  EXPECT_TRUE(cluster.get_map().is_deleted(inode));
+  EXPECT_EQ(get_trash_bytes(), 0);
+}
+
+TEST_F(HardLinkTest, NameOfAPurgedFileCannotBeRestored) {
+  ScriptedFile open_file(cluster, 0, "first");
+  ASSERT_OK(save_range(open_file, kRange));
+  ASSERT_OK(remove_entry("first"));
+  const wire::AuditEvent entry = list_trash().at(0);
+  ASSERT_OK(purge_entry(entry));
+  EXPECT_EQ(get_error_code(restore_entry(entry)), ENOENT);
+}
+
+TEST_F(HardLinkTest, FileLivesUntilItsLastEntryIsPurgedInAnyOrder) {
+  const std::vector<std::string> names = {"a", "b", "c", "d"};
+  std::vector<size_t> order = {0, 1, 2, 3};
+  do {
+    SCOPED_TRACE(testing::PrintToString(order));
+    const InodeId inode = save_inode("a");
+    for (size_t index = 1; index < names.size(); ++index) ASSERT_OK(link_file(inode, names[index]));
+    for (const std::string& name : names) ASSERT_OK(remove_entry(name));
+    const auto entries = list_trash();
+    for (const size_t index : order) {
+      ASSERT_EQ(get_trash_bytes(), kRange.size());
+      ASSERT_FALSE(cluster.get_map().is_deleted(inode));
+      if (index == 1) edit_store([](RecordMap& /*records*/) {});  // Empties the manager's cache.
+      ASSERT_OK(purge_entry(entries.at(index)));
+    }
+    ASSERT_EQ(get_trash_bytes(), 0);
+    ASSERT_TRUE(cluster.get_map().is_deleted(inode));
+  } while (std::ranges::next_permutation(order).found);
+  for (const auto& [key, value] : cluster.get_metadata().get_contents()) {
+    EXPECT_FALSE(key.starts_with(keys::kTrashNeighbors)) << key;
+  }
+}
+
+TEST_F(HardLinkTest, PurgeOfARestoredAndRemovedNameKeepsTheOtherEntry) {
+  ASSERT_OK(link_file(save_inode("first"), "second"));
+  ASSERT_OK(remove_entry("first"));
+  ASSERT_OK(remove_entry("second"));
+  ASSERT_OK(restore_entry(list_trash().at(1)));
+  ASSERT_OK(remove_entry("second"));
+  ASSERT_OK(purge_entry(list_trash().at(1)));
+  EXPECT_EQ(get_trash_bytes(), kRange.size());
+  ASSERT_OK(restore_entry(list_trash().at(0)));
+  ASSERT_OK(verify_file("first"));
 }
 
 TEST_F(HardLinkTest, ProtectedFileKeepsItsLastNameAndItsGeometry) {

@@ -190,6 +190,18 @@ TEST_F(QuotaTest, TrashCountsUntilItIsPurgedOrRestoredElsewhere) {
   EXPECT_EQ(get_usage(team), Usage(0, 0));
 }
 
+TEST_F(QuotaTest, RestoreChargesFilesThatWereDeletedOutsideAllQuotas) {
+  set_quota(team, 2500);
+  for (const char* name : {"a", "b", "c"}) save_file(kRootInode, name, 1000);
+  for (const char* name : {"a", "b", "c"}) ASSERT_EQ(remove_entry(kRootInode, name), 0);
+  for (const auto& [name, expected_error] : {std::pair("a", 0), {"b", 0}, {"c", EDQUOT}}) {
+    Call call = make_call(team, name);
+    call.set_restored_id(get_oldest_trash_id());
+    EXPECT_EQ(get_error(call), expected_error) << name;
+  }
+  EXPECT_EQ(get_usage(team), Usage(2000, 2));
+}
+
 TEST_F(QuotaTest, NamesAreLimitedExactlyAndStayInTheirProject) {
   set_quota(team, UINT64_MAX, 3);
   const InodeId lines = create_directory(team, "lines");

@@ -319,13 +319,22 @@ Result<wire::NamespaceReply> DirectoryTree::restore(const wire::NamespaceRequest
     return make_error(EPERM, "id={} was deleted by uid={}", request.restored_id(),
                       deleted->event.actor().uid());
   }
-  if (const auto stored = inodes_.find_inode(id)) {
+  uint64_t charged_bytes = 0;
+  if (auto stored = inodes_.find_inode(id)) {
+    // A file outside all quotas has no charge.
+    if (stored->inode().link_count() == 0 && stored->project_id() == 0 &&
+        entry->directory.project_id() != 0) {
+      const auto stored_bytes = trash_.find_stored_bytes(*deleted, *stored);
+      SEAMFS_RETURN_IF_ERROR(stored_bytes);
+      stored->set_charged_bytes(*stored_bytes);
+    }
+    charged_bytes = stored->charged_bytes();
     SEAMFS_RETURN_IF_ERROR(projects_.check_new_name(*stored, entry->directory));
   }
 
   auto file = trash_.take_file(*deleted, request.name());
   SEAMFS_RETURN_IF_ERROR(file);
-  projects_.charge_inode(*file, entry->directory.project_id(), file->charged_bytes());
+  projects_.charge_inode(*file, entry->directory.project_id(), charged_bytes);
   file->mutable_inode()->set_link_count(file->inode().link_count() + 1);
   file->mutable_inode()->set_change_time_ns(state_.context.runtime.get_wall_time_ns());
   link_entry(entry->directory, request.name(), *file);
@@ -550,13 +559,11 @@ wire::NamespaceReply DirectoryTree::drop_link(InodeRecord record, const AuditedA
   *event.mutable_origin() = std::move(origin);
   if (inode.link_count() != 0) {
     projects_.recount_names(record);
+    if (S_ISREG(inode.mode()) && !skips_trash) trash_.add_name(event, record);
     inodes_.save_inode(record);
-    if (S_ISREG(inode.mode()) && !skips_trash) trash_.add_name(event);
   } else if (S_ISREG(inode.mode())) {
-    record.set_deletion_event(event.id());
-    *record.mutable_former_ancestors() = event.origin().ancestors();
+    trash_.add_file(event, skips_trash, record);
     inodes_.save_inode(record);
-    trash_.add_file(event, skips_trash);
   } else {
     inodes_.delete_inode(inode.id());
   }

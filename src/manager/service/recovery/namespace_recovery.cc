@@ -46,7 +46,9 @@ class NamespaceEditor final : public NamespaceRecovery {
         keeps_trash_(keeps_trash),
         image_(image),
         report_(*image.head.mutable_last_recovery()) {
-    if (!keeps_trash) image.erase_records(keys::kOpenTrash);
+    if (keeps_trash) return;
+    image.erase_records(keys::kOpenTrash);
+    image.erase_records(keys::kTrashNeighbors);
   }
 
   Result<bool> run_step() override {

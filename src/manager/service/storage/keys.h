@@ -45,6 +45,7 @@ inline constexpr std::string_view kEntry = "entry/";
 inline constexpr std::string_view kInode = "inode/";
 inline constexpr std::string_view kSessionHistory = "history/";
 inline constexpr std::string_view kTrash = "trash/";
+inline constexpr std::string_view kTrashNeighbors = "trash_neighbors/";
 
 inline std::string make_key(std::string_view prefix, uint64_t id) {
   return fmt::format("{}{:016x}", prefix, id);
