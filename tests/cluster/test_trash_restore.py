@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import json
 import os
+import re
 import shutil
 import sqlite3
 import stat
@@ -220,8 +221,29 @@ def test_later_replacement_does_not_hide_a_deletion(cluster, directories):
         (directory / name).write_text(name)
     (directory / "survey").unlink()
     (directory / "status.new").replace(directory / "status")
-    run_restore(cluster, directory)
-    assert read_tree(directories[1]) == {"survey": "survey", "status": "status.new"}
+    refusal = run_restore(cluster, directory, check=False)
+    assert refusal.returncode == 1 and 'status" exists' in refusal.stderr
+    assert read_tree(directories[1]) == {"status": "status.new"}
+
+    time = re.search(r"--time (\S+)", refusal.stderr)[1]
+    run_restore(cluster, directory, "--to", f"{directory.name}/old", "--time", time)
+    assert read_tree(directories[1] / "old") == {"survey": "survey", "status": "status"}
+
+
+def test_file_with_a_long_path_is_named_instead_of_being_omitted(cluster, directories):
+    directory = directories[0]
+    (directory / "notes").write_text("notes")
+    script = f"for depth in {{1..17}}; do mkdir {'d' * 250}; cd {'d' * 250}; done; echo deep >deep"
+    subprocess.run(["bash", "-ec", script], cwd=directory, check=True)
+    subprocess.run(["rm", "-r", directory], check=True)
+    result = run_restore(cluster, directory, check=False)
+    assert result.returncode == 1 and "exceed 4,000 bytes" in result.stderr
+    assert read_tree(directories[1]) == {"notes": "notes"}
+
+    options = ("--id", result.stderr.split()[-1], "--to", f"{directory.name}/long")
+    run_seamfs("trash", "restore", cluster.client_file, "/", *options)
+    command = ["find", "-name", "deep", "-size", "5c"]
+    assert subprocess.check_output(command, cwd=directories[1])
 
 
 @needs_root

@@ -1,6 +1,8 @@
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "client/api/protection.h"
 #include "shared/common/escape.h"
@@ -86,6 +88,33 @@ Result<std::vector<wire::AuditEvent>> select_deleted_files(BlockingClient& clien
   return events;
 }
 
+// The entry of a path above 4,000 bytes starts with "<inode N>", so that no prefix selects it. Its
+// ancestors show whether it was in the directory of `selected_events`.
+Status check_long_paths(BlockingClient& client, const std::string& prefix,
+                        const std::vector<wire::AuditEvent>& selected_events) {
+  if (prefix.empty()) return {};
+  const auto depth = static_cast<int>(std::ranges::count(prefix, '/'));
+  const auto get_directory = [depth](const wire::AuditEvent& event) -> InodeId {
+    const auto& ancestors = event.origin().ancestors();
+    return depth < ancestors.size() ? ancestors[ancestors.size() - 1 - depth] : 0;
+  };
+  std::set<InodeId> directories;
+  for (const wire::AuditEvent& event : selected_events) directories.insert(get_directory(event));
+  directories.erase(0);
+  if (directories.empty()) return {};
+  std::vector<uint64_t> ids;
+  SEAMFS_RETURN_IF_ERROR(visit_events(client, EventSource::kTrash, {}, [&](const auto& event) {
+    if (!event.path().starts_with('/') && directories.contains(get_directory(event))) {
+      ids.push_back(event.id());
+    }
+  }));
+  if (ids.empty()) return {};
+  return make_error(ENAMETOOLONG,
+                    "the paths of some files below {} exceed 4,000 bytes, so they stay in the "
+                    "trash: select each with the path / and --id {}",
+                    quote_bytes(prefix), fmt::join(ids, ", "));
+}
+
 Status restore_files(BlockingClient& client, const Arguments& arguments) {
   RestoreOptions options{.path = arguments.get_prefix(), .new_path = arguments.new_path};
   if (arguments.time) {
@@ -100,7 +129,8 @@ Status restore_files(BlockingClient& client, const Arguments& arguments) {
     events->front().mutable_origin()->clear_is_auxiliary();
     options.includes_journals = true;
   }
-  return restore_state(client, std::move(*events), options);
+  SEAMFS_RETURN_IF_ERROR(restore_state(client, *events, options));
+  return arguments.id != 0 ? Status() : check_long_paths(client, options.path, *events);
 }
 
 Status purge_files(BlockingClient& client, const Arguments& arguments) {
@@ -111,7 +141,7 @@ Status purge_files(BlockingClient& client, const Arguments& arguments) {
     if (!status && status.error().code != ENOENT) return status;  // It may have just expired.
   }
   fmt::print("Purged {}.\n", format_count(events->size(), "file"));
-  return {};
+  return arguments.id != 0 ? Status() : check_long_paths(client, arguments.get_prefix(), *events);
 }
 
 }  // namespace

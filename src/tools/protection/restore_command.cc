@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <set>
 
 #include "client/api/path_resolver.h"
 #include "client/api/restoration.h"
@@ -47,7 +48,8 @@ Status check_journals(const Entries& entries, const RestoreOptions& options) {
 
 struct Selection {
   Entries entries;
-  size_t adjacent_count = 0;  // See count_adjacent_deletions().
+  size_t adjacent_count = 0;       // See count_adjacent_deletions().
+  std::optional<int64_t> time_ns;  // Of a directory's state.
 };
 
 Result<Selection> select_entries(Entries entries, const RestoreOptions& options) {
@@ -63,9 +65,11 @@ Result<Selection> select_entries(Entries entries, const RestoreOptions& options)
                       "by its own path",
                       quote_bytes(options.path + "/"));
   }
-  // In place, a replaced file cannot return while its successor has the path.
+  // In place, a replacement selects no state, since its successor usually has the path.
   const auto is_replaced = [](const auto& entry) { return entry.action() == "replace"; };
+  Entries replaced_entries;
   if (!options.time_ns && options.new_path.empty() && !std::ranges::all_of(entries, is_replaced)) {
+    std::ranges::copy_if(entries, std::back_inserter(replaced_entries), is_replaced);
     std::erase_if(entries, is_replaced);
   }
   Selection selection;
@@ -80,25 +84,34 @@ Result<Selection> select_entries(Entries entries, const RestoreOptions& options)
                       quote_bytes(options.path),
                       format_time(options.time_ns.value_or(entries.back().time_ns())));
   }
-  SEAMFS_RETURN_IF_ERROR(check_journals(selection.entries, options));
   const int64_t first_time_ns =
       std::ranges::min_element(selection.entries, {}, &wire::AuditEvent::time_ns)->time_ns();
-  fmt::print(stderr, "Restoring the state just before {}.\n",
-             format_time(options.time_ns.value_or(first_time_ns)));
+  selection.time_ns = options.time_ns.value_or(first_time_ns);
+  // The files that were replaced later belong to that state too.
+  std::set<std::string> paths;
+  for (const wire::AuditEvent& entry : selection.entries) paths.insert(entry.path());
+  for (wire::AuditEvent& entry : select_tree_state(replaced_entries, first_time_ns)) {
+    if (!paths.contains(entry.path())) selection.entries.push_back(std::move(entry));
+  }
+  SEAMFS_RETURN_IF_ERROR(check_journals(selection.entries, options));
+  fmt::print(stderr, "Restoring the state just before {}.\n", format_time(*selection.time_ns));
   return selection;
 }
 
 // A part of an old state beside new files of the same names would be a state that never existed.
-Status check_destinations(BlockingClient& client, const Entries& entries,
+Status check_destinations(BlockingClient& client, const Selection& selection,
                           const RestoreOptions& options) {
-  for (const wire::AuditEvent& entry : entries) {
+  for (const wire::AuditEvent& entry : selection.entries) {
     const std::string path = get_destination(entry, options);
     const auto destination = resolve_path(client, path, FinalSymlink::kKeep);
     if (!destination && destination.error().code == ENOENT) continue;
     SEAMFS_RETURN_IF_ERROR(destination);
     if (destination->inode) {
-      return make_error(EEXIST, "{} exists, so nothing was restored; --to selects another path",
-                        quote_bytes(path));
+      return make_error(EEXIST, "{} exists, so nothing was restored; --to selects another path{}",
+                        quote_bytes(path),
+                        selection.time_ns ? ", and --time " + format_time(*selection.time_ns) +
+                                                " selects this state"
+                                          : "");
     }
   }
   return {};
@@ -119,7 +132,7 @@ Status restore_state(BlockingClient& client, Entries entries, const RestoreOptio
   const auto selection = select_entries(std::move(entries), options);
   SEAMFS_RETURN_IF_ERROR(selection);
   const Entries& state = selection->entries;
-  SEAMFS_RETURN_IF_ERROR(check_destinations(client, state, options));
+  SEAMFS_RETURN_IF_ERROR(check_destinations(client, *selection, options));
   size_t failure_count = 0;
   for (const wire::AuditEvent& entry : state) {
     const std::string path = get_destination(entry, options);
