@@ -17,6 +17,16 @@ fs::path get_parent(const fs::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
+// One call writes at most 2 GiB. Sets errno if it returns false.
+bool write_all_bytes(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(descriptor, bytes.data(), bytes.size());
+    if (count < 0) return false;
+    bytes.remove_prefix(count);
+  }
+  return true;
+}
+
 }  // namespace
 
 Status sync_directory(const fs::path& path) {
@@ -45,9 +55,7 @@ Status replace_file(const fs::path& path, std::string_view contents, mode_t mode
   SEAMFS_RETURN_IF_ERROR(create_synced_directories(get_parent(path)));
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (file.is_open()) errno = ENOSPC;  // A short write sets no errno.
-  if (file.is_open() && fchmod(file.get(), mode) == 0 &&
-      write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
+  if (file.is_open() && fchmod(file.get(), mode) == 0 && write_all_bytes(file.get(), contents) &&
       fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
     return sync_directory(get_parent(path));
   }

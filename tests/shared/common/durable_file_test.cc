@@ -1,7 +1,9 @@
 #include "shared/common/durable_file.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "shared/common/temporary_directory.h"
@@ -26,6 +28,19 @@ TEST_F(DurableFileTest, ReplacesFileInMissingDirectories) {
   std::ifstream(path) >> contents;
   EXPECT_EQ(contents, "new");
   EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+// The limit shortens the first write, as a size above 2 GiB does. Only a second one reports EFBIG.
+TEST_F(DurableFileTest, ContinuesAfterAShortWrite) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &limit), 0);
+  const rlimit small_limit{2, limit.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &small_limit), 0);
+  const Status status = replace_file(directory / "file", "text", 0644);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  std::ignore = std::signal(SIGXFSZ, handler);
+  EXPECT_EQ(status.error().code, EFBIG);
 }
 
 TEST_F(DurableFileTest, FailureLeavesNoTemporaryFile) {

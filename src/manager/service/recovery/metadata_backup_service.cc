@@ -138,6 +138,11 @@ void MetadataBackupService::record_failure(TargetId target, const Error& error) 
 }
 
 Status MetadataBackupService::read_backup(const Request& request) {
+  if (state_.map.groups.empty()) {
+    return make_error(ENODATA,
+                      "the metadata has no groups, so the cluster is new or etcd has lost it: "
+                      "start all servers and see `seamfs status`");
+  }
   const uint64_t offset = request.message.read_backup().offset();
   Download& download = downloads_[request.connection];
   if (offset == 0) download = {std::make_unique<BackupStream>(state_)};
