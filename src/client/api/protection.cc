@@ -31,12 +31,13 @@ Status check_readable(BlockingClient& client, HandleId handle, ByteRange range) 
     const auto listing = client.call(&Client::list_extents, handle, range, false);
     SEAMFS_RETURN_IF_ERROR(listing);
     for (const auto& entry : listing->entries) {
-      if (!*may_lack_stripes && !entry.may_be_unreadable()) continue;
+      if (!*may_lack_stripes && !listing->has_accepted_loss && !entry.may_be_unreadable()) continue;
       const auto is_readable = is_range_readable(client, handle, decode_range(entry.range()));
       SEAMFS_RETURN_IF_ERROR(is_readable);
       if (!*is_readable) {
-        return make_error(
-            EIO, "the file has lost stripes or corrupt bytes; `seamfs holes` lists their records");
+        return make_error(EIO,
+                          "the file has lost stripes or corrupt bytes, or outdated ones after an "
+                          "accepted loss; `seamfs holes` lists their records");
       }
     }
     range.begin = listing->listed_end;
