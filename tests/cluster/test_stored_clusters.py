@@ -1,6 +1,7 @@
 """This version reads the data directories and the metadata that each release wrote."""
 
 import errno
+import json
 import os
 import shutil
 from pathlib import Path
@@ -33,6 +34,24 @@ def test_stored_cluster_keeps_names_attributes_and_bytes(private_cluster, releas
     assert new_file.read_bytes() == b"written after the upgrade"
     new_file.unlink()
     assert create_manifest(private_cluster, mount) == expected
+
+
+class ChargedHoleError(Exception):
+    """Format 1 records no exact stored bytes, so a quota charges a file's size."""
+
+
+@pytest.mark.xfail(strict=True, raises=ChargedHoleError, reason="docs/known-issues.md, Space")
+def test_quota_does_not_count_the_holes_of_format_1(private_cluster):
+    restore_archive(ARCHIVE_DIRECTORY / "0.1.0.tar.xz", private_cluster)
+    private_cluster.start()
+    run_seamfs("quota", "set", private_cluster.admin_file, "/", "1GB")
+
+    def get_used_bytes():
+        result = run_seamfs("quota", "list", private_cluster.admin_file, "/", "--json")
+        return json.loads(result.stdout)["used_bytes"]
+
+    if (used_bytes := wait_until(get_used_bytes)) > 20e6:
+        raise ChargedHoleError(f"used_bytes={used_bytes}")
 
 
 @pytest.mark.parametrize("release", ["0.2.0-stripes", "0.3.0-stripes"])

@@ -6,6 +6,9 @@ seamfs_add_rule_test(M5.damaged_state scenario_test
                      StateLogDamageTest.FileOfALostTombstoneIsNotServedAsEmpty)
 seamfs_add_rule_test(M5.drain scenario_test
                      MetadataRecoveryTest.FilesSurviveTheLossOfEtcdAndOfAllDrainedServers)
+seamfs_add_rule_test(M7.admin scenario_test AdminChangeTest.RevocationWaitsForTheServers)
+seamfs_add_rule_test(M9.earlier_name scenario_test
+                     HardLinkTest.PermanentRemovalOfTheLastNameKeepsAnEarlierOneRestorable)
 seamfs_add_rule_test(M7.restore scenario_test
                      TrashProofTest.RestoreWaitsUntilTwoServersHaveStoredItsRevision)
 seamfs_add_rule_test(M8.empty scenario_test EmptyFileClaimTest.FalseClaimIsRefused)
@@ -38,7 +41,8 @@ seamfs_add_rule_test(M7.witness scenario_test
                      WitnessTest.ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing)
 seamfs_add_rule_test(M9.minority scenario_test
                      ProtectionTest.RestoredFileSurvivesItsExpiryInAnOldStore)
-seamfs_add_rule_test(M9.last_name scenario_test HardLinkTest.PurgeOfAnEarlierNameKeepsTheFile)
+seamfs_add_rule_test(M9.last_name scenario_test
+                     HardLinkTest.FileLivesUntilItsLastEntryIsPurgedInAnyOrder)
 seamfs_add_rule_test(M11.links scenario_test HardLinkTest.OwnRemovalRevokesTheLease)
 seamfs_add_rule_test(M9.open scenario_test ProtectionTest.EmptyFileIsPurgedUnlessItIsOpen)
 seamfs_add_rule_test(M9.collected scenario_test TrashCollectionTest.OverwritesPurgeNothing)

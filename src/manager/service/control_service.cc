@@ -198,7 +198,14 @@ Status ControlService::execute_request(const Request& request) {
       SEAMFS_RETURN_IF_ERROR(execute_admin_request(message));
   }
   audit_admin_request(state_, message);
-  state_.respond(request.get_caller(), std::move(response));
+  // The other requests must also work while fewer than two servers run.
+  if ((message.has_revoke_certificate() || message.has_set_draining() ||
+       message.has_salvage_files()) &&
+      SEAMFS_RULE("M7.admin")) {
+    state_.respond_after_backup(request.get_caller(), {});
+  } else {
+    state_.respond(request.get_caller(), std::move(response));
+  }
   return {};
 }
 

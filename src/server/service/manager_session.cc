@@ -148,7 +148,7 @@ void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& del
         [this, deleted_inodes] { observer_.handle_saved_tombstones(deleted_inodes); });
   } else if (!update.targets().empty() || !update.groups().empty() ||
              !update.truncations().empty() || !update.authorizations().empty() ||
-             has_file_changes(update)) {
+             !update.revoked_certificates().empty() || has_file_changes(update)) {
     metadata_replica_.save_state(nullptr);
   }
 }

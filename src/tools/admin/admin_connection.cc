@@ -37,6 +37,7 @@ Result<wire::ManagerResponse> AdminConnection::call(wire::ManagerRequest request
     request_ = request;
     response_ = {};
     future = response_.get_future();
+    is_request_sent_ = link_.is_connected();
     link_.send(request);
   });
   if (future.wait_for(timeout.value_or(default_timeout_)) != std::future_status::ready) {
@@ -52,13 +53,27 @@ Result<wire::ManagerResponse> AdminConnection::call(wire::ManagerRequest request
   return response;
 }
 
+Status AdminConnection::apply_durable_change(const wire::ManagerRequest& request) {
+  const auto response = call(request);
+  bool is_sent = false;
+  transport_->run_exclusive([&] { is_sent = is_request_sent_; });
+  if (!response && response.error().code == ETIMEDOUT && is_sent) {
+    return make_error(ETIMEDOUT,
+                      "the change may be in effect, but the servers have not stored it, so `seamfs "
+                      "recover` would undo it: repeat the command when a manager and two servers "
+                      "run");
+  }
+  SEAMFS_RETURN_IF_ERROR(response);
+  return {};
+}
+
 Result<wire::ManagerResponse> AdminConnection::call_with_retries(
     const wire::ManagerRequest& request) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+  const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
   auto response = call(request);
   while (!response && response.error().code == EAGAIN &&
          std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    std::this_thread::sleep_for(kRetryInterval);
     response = call(request);
   }
   return response;
@@ -73,7 +88,19 @@ Result<wire::ClusterStatus> AdminConnection::get_status(std::optional<Duration> 
 }
 
 void AdminConnection::handle_manager_connect() {
-  if (request_) link_.send(*request_);
+  if (!request_) return;
+  // A second AcceptLoss would give up the missing disks, and not report the effect of the first.
+  if (!std::exchange(is_request_sent_, true) || !request_->has_accept_loss()) {
+    link_.send(*request_);
+    return;
+  }
+  wire::ManagerResponse response;
+  response.set_request_id(request_->request_id());
+  encode_error({ECONNRESET,
+                "the connection to the leading manager ended, so the loss may have been accepted: "
+                "see `seamfs status` before you repeat the command"},
+               response.mutable_error());
+  handle_manager_response(std::move(response));
 }
 
 void AdminConnection::handle_manager_response(wire::ManagerResponse response) {

@@ -15,14 +15,20 @@ namespace seamfs {
 // Blocking calls to the leading manager, without a session. Not thread-safe.
 class AdminConnection : private ManagerLink::Listener {
  public:
+  static constexpr std::chrono::seconds kRetryTimeout{20};
+  static constexpr std::chrono::milliseconds kRetryInterval{200};
+
   static Result<std::unique_ptr<AdminConnection>> create(const std::filesystem::path& cluster_file);
   AdminConnection(std::unique_ptr<Transport> transport, const ClientOptions& options);
   ~AdminConnection() override;
 
-  // The default timeout is the cluster file's connect timeout. The request may be sent twice.
+  // The default timeout is the cluster file's connect timeout. The request may be sent twice,
+  // except AcceptLoss, which fails with ECONNRESET instead.
   Result<wire::ManagerResponse> call(wire::ManagerRequest request,
                                      std::optional<Duration> timeout = {});
-  // Repeats call() for up to 20 s while it fails with EAGAIN.
+  // As call(), for a change that the manager acknowledges only once a recovery would keep it (M7).
+  Status apply_durable_change(const wire::ManagerRequest& request);
+  // Repeats call() for up to kRetryTimeout while it fails with EAGAIN.
   Result<wire::ManagerResponse> call_with_retries(const wire::ManagerRequest& request);
   Result<wire::ClusterStatus> get_status(std::optional<Duration> timeout = {});
   // Returns a warning for each manager that refuses connections. With `awaits_handshakes`, also
@@ -51,6 +57,7 @@ class AdminConnection : private ManagerLink::Listener {
   wire::Actor actor_;
   uint64_t last_request_id_ = 0;
   std::optional<wire::ManagerRequest> request_;
+  bool is_request_sent_ = false;
   std::promise<wire::ManagerResponse> response_;
 };
 

@@ -145,7 +145,7 @@ Result<int> drain_server(AdminConnection& admin, const Arguments& arguments) {
   request.mutable_set_draining()->set_server(arguments.server);
   request.mutable_set_draining()->set_is_draining(!arguments.cancels);
   if (arguments.disk_index) request.mutable_set_draining()->set_disk_index(*arguments.disk_index);
-  SEAMFS_RETURN_IF_ERROR(admin.call(request));
+  SEAMFS_RETURN_IF_ERROR(admin.apply_durable_change(request));
   while (arguments.waits) {
     health = get_health(admin);
     SEAMFS_RETURN_IF_ERROR(health);

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <set>
+#include <thread>
+
+#include "shared/cluster/stripe_set_loss.h"
 #include "shared/common/escape.h"
 #include "shared/placement/loss_planner.h"
 #include "tools/admin/affected_files.h"
@@ -147,6 +151,46 @@ int print_effect(const wire::AcceptLossReply& effect) {
   return is_complete ? 0 : 1;
 }
 
+// Returns why `status` may lack a loss that the command would accept a moment later.
+std::optional<std::string> find_pending_assessment(const wire::ClusterStatus& status) {
+  if (!status.silent_servers().empty()) {
+    return fmt::format("server-{} is silent, but does not count as down", status.silent_servers(0));
+  }
+  ClusterMap map;
+  map.apply_update(status.map());
+  // Only a serving manager lists the directories.
+  if (map.groups.empty() || status.target_directories().empty()) {
+    return "the manager does not serve yet";
+  }
+  std::set<GroupId> waiting_groups;
+  for (const auto& group : status.waiting_groups()) waiting_groups.insert(group.group());
+  for (const auto& [id, group] : map.groups) {
+    if (group.lease_epoch() != 0 || waiting_groups.contains(id)) continue;
+    return fmt::format("group {} has no primary, and its disks have not been assessed", id);
+  }
+  for (const wire::DegradedStripeSet& degraded : status.degraded_stripe_sets()) {
+    const auto set = map.stripe_sets.find(degraded.progress().set());
+    if (set == map.stripe_sets.end() || degraded.has_loss()) continue;
+    if (may_hide_stripes(map, set->second) ||
+        (may_have_lost_stripes(map, set->second) && !degraded.progress().is_complete())) {
+      return fmt::format("the repair of stripe set {} may still find a loss", set->first);
+    }
+  }
+  return std::nullopt;
+}
+
+// Waits as long as the command itself. The result may still have a pending assessment.
+Result<wire::ClusterStatus> wait_for_assessment(AdminConnection& admin) {
+  const auto deadline = std::chrono::steady_clock::now() + AdminConnection::kRetryTimeout;
+  for (;; std::this_thread::sleep_for(AdminConnection::kRetryInterval)) {
+    auto status = admin.get_status();
+    if (!status || !find_pending_assessment(*status) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return status;
+    }
+  }
+}
+
 }  // namespace
 
 std::string describe_disk(const wire::ClusterStatus& status, const Disk& disk) {
@@ -209,8 +253,14 @@ void assess_losses(const wire::ClusterStatus& status, Health& health) {
 }
 
 Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::path& cluster_file) {
-  const auto status = admin.get_status();
+  const auto status = wait_for_assessment(admin);
   SEAMFS_RETURN_IF_ERROR(status);
+  if (const auto reason = find_pending_assessment(*status)) {
+    return make_error(EAGAIN,
+                      "the effect is not known yet, because {}: see `seamfs status`, and repeat "
+                      "the dry run",
+                      *reason);
+  }
   wire::AcceptLossReply effect;
   *effect.mutable_groups() = status->waiting_groups();
   bool is_repair_blocked = false;

@@ -54,7 +54,7 @@ Result<int> revoke_certificate(AdminConnection& admin, const std::string& certif
   SEAMFS_RETURN_IF_ERROR(serial);
   wire::ManagerRequest request;
   request.set_revoke_certificate(serial->value);
-  SEAMFS_RETURN_IF_ERROR(admin.call(request));
+  SEAMFS_RETURN_IF_ERROR(admin.apply_durable_change(request));
   if (serial->may_be_of_manager) {
     return make_error(ENOENT,
                       "serial={:016x} is now on the revocation list, but no session uses it. If it "

@@ -22,7 +22,7 @@ Result<int> salvage_files(AdminConnection& admin, const std::filesystem::path& a
       return make_error(EISDIR, "{} is a directory", quote_bytes(path));
     request.mutable_salvage_files()->add_inodes(file->inode->id());
   }
-  SEAMFS_RETURN_IF_ERROR(admin.call(request));
+  SEAMFS_RETURN_IF_ERROR(admin.apply_durable_change(request));
   return 0;
 }
 

@@ -44,6 +44,23 @@ TEST_F(ImageRecoveryTest, KeepsSkippedRevisionsThatOnlyStoreRecords) {
   expect_refusal_of_unseen_revisions();
 }
 
+TEST_F(ImageRecoveryTest, EndedSessionsKeepTheirNodeNames) {
+  MetadataImage image;
+  image.head.set_revision(100);
+  metadata::SessionRecord record;
+  record.mutable_session()->set_id(7);
+  record.set_node_name("recorder");
+  image.put_record(keys::make_key(keys::kSession, 7), record);
+  inventory.disks[0].description.set_seen_revision(120);
+  simulation::Simulation simulation(1);
+  recover_image(inventory, {}, simulation.add_node("manager", Role::kManager).get_runtime(),
+                store_head, image);
+  EXPECT_FALSE(image.records.contains(keys::make_key(keys::kSession, 7)));
+  record = image.get_record<metadata::SessionRecord>(keys::make_key(keys::kSessionHistory, 7));
+  EXPECT_EQ(record.node_name(), "recorder");
+  EXPECT_EQ(record.session().state(), wire::Session::ENDED);
+}
+
 TEST_F(ImageRecoveryTest, ForgetsNoUnlistedDiskUntilItIsPresent) {
   constexpr TargetId kDiskCount = 300;
   MetadataImage image;

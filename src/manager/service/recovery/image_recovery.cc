@@ -116,6 +116,17 @@ void forget_open_files(MetadataImage& image) {
   }
 }
 
+// The history names the writers of records by their sessions.
+void end_sessions(MetadataImage& image) {
+  for (auto& record : image.parse_records<metadata::SessionRecord>(keys::kSession)) {
+    record.mutable_session()->set_state(wire::Session::ENDED);
+    record.mutable_session()->clear_suspensions();
+    record.clear_open_files();
+    image.put_record(keys::make_key(keys::kSessionHistory, record.session().id()), record);
+  }
+  image.erase_records(keys::kSession);
+}
+
 // Returns the certificates whose authorization has changed in a history that the image lacks.
 std::set<std::string> list_changed_authorizations(const DiskInventory& inventory,
                                                   const metadata::Head& head) {
@@ -241,7 +252,7 @@ ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequ
     map.files = std::move(previous_files);
     keep_running_processes(inventory, image);
     if (SEAMFS_RULE("M16.recovery")) recover_authorizations(changed_authorizations, runtime, image);
-    image.erase_records(keys::kSession);
+    end_sessions(image);
     image.erase_records(keys::kResult);
   }
   *image.head.mutable_last_recovery() = std::move(report);
