@@ -60,6 +60,26 @@ def test_dry_run_waits_until_the_groups_are_assessed(running_cluster):
     assert preview.returncode == 1 or "Groups" in output
 
 
+def test_accept_loss_is_not_sent_to_a_second_leader(running_cluster):
+    cluster = running_cluster
+    # After a restart without servers, a leader holds all requests.
+    cluster.kill_nodes(*CONTROL_NODES, *SERVERS)
+    start_nodes(cluster, *MANAGERS)
+
+    def is_interruption_reported():
+        wait_until(lambda: run_seamfs("status", cluster.admin_file, check=False).stdout)
+        command = [SEAMFS, "accept-loss", cluster.admin_file]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(1)
+            cluster.kill_nodes(*CONTROL_NODES)
+            start_nodes(cluster, *MANAGERS)
+            return "the loss may have been accepted" in process.communicate()[1]
+
+    # A slow process may send its request only after the restart.
+    wait_until(is_interruption_reported, timeout=60)
+
+
 @pytest.mark.loads_library
 def test_repaired_file_can_be_sealed_and_an_outdated_one_cannot(running_cluster):
     cluster = running_cluster
