@@ -28,16 +28,22 @@ def mount_in_client_group(cluster_file, path):
 
 
 @contextlib.contextmanager
-def drop_client_packets(nodes):
-    ports = ", ".join(str(node["port"]) for node in nodes)
-    rule = f"meta skgid {CLIENT_GROUP} tcp dport {{ {ports} }} drop"
-    chain = f"chain output {{ type filter hook output priority 0; {rule}; }}"
-    table = f"table ip forwarding {{ {chain}; }}\n"
+def filter_packets(**rules_by_hook):
+    chains = "".join(
+        f"chain {hook} {{ type filter hook {hook} priority 0; {rule}; }}; "
+        for hook, rule in rules_by_hook.items()
+    )
+    table = f"table ip forwarding {{ {chains}}}\n"
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
     try:
         yield
     finally:
         subprocess.run(["nft", "delete", "table", "ip", "forwarding"], check=True)
+
+
+def drop_client_packets(nodes):
+    ports = ", ".join(str(node["port"]) for node in nodes)
+    return filter_packets(output=f"meta skgid {CLIENT_GROUP} tcp dport {{ {ports} }} drop")
 
 
 def test_forwarded_clients_keep_their_guarantees_and_permissions(private_cluster, tmp_path):

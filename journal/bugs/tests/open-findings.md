@@ -16,6 +16,55 @@ A named test is a strict expected failure, unless its limit is stated. The other
 | Two managers refuse service or wait 10 minutes for servers while the third is off | The third cannot replace either of them until it has run beside both | `RemovedMemberReplacesAnotherOne` |
 | No unreserved space is left, the managers are absent, and many small reserved files are written without stripes | `ENOSPC` until the managers return | `ManySmallReservationsHoldWithoutManagers` |
 
+## Outages and space, found in 0.4.0
+
+Testers (models) showed these on 0.4.0, with real processes. Each test asserts the correct behaviour, and marks that one assertion:
+`EXPECT_KNOWN_FAILURE` in `tests/scenarios`, and `expect_known_issue` in `tests/cluster`. "Not strict" marks a test whose issue a stall of the machine can hide.
+Each was also run once without its trigger, and then met that assertion, except the two marked "no control".
+
+| Issue | Test, or why it has none |
+|---|---|
+| A manager that cannot connect out blocks etcd's start | `test_etcd_starts_beside_a_manager_that_cannot_connect`, not strict |
+| A hung etcd disk does the same | None. An aborted run would leave a frozen file system behind. The previous test reaches the same wait in `decide_cold_start` |
+| A rejoining etcd member hangs in its discovery | `test_member_rejoins_although_a_second_peer_freezes`, not strict |
+| Dead clients are not fenced after a full restart | `ManyDeadClientsAreFencedAfterAFullRestart` |
+| Late records in reverse order stall a survey | None. It takes 100 writers, 16 servers and gigabytes, and shows only as CPU time |
+| A writer's large packets are dropped | `WriterWhoseLargeMessagesAreDroppedBlocksNoOtherNode` |
+| A reader without descriptors blocks writers | `test_reader_without_descriptors_blocks_no_writer`, not strict |
+| A waiting group blocks the fence of a dead client | `DeadClientBlocksNoWriteOfAnotherGroup` |
+| A waiting group blocks measurements | `CheckedSealOfAnotherGroupsFileEnds`. `quota set` and `survey create` use the same `measure_files` |
+| Setting times hangs on full disks | `RefusedBytesTest.ChangeOfTheModificationTimeEnds`. It omits the mount, whose open handle then keeps the deleted file |
+| Seeks, reads and appends hang on full disks | `RefusedBytesTest.ListingOfASeekEnds`, `ReadOfAHoleEnds` and `AppendEnds` (no control). They omit the mount's truncate behind a killed caller |
+| A server cannot start on a full disk | `test_server_starts_on_a_disk_that_another_program_has_filled` |
+| Clients use up a server's descriptors | `test_server_survives_more_clients_than_descriptors`, not strict |
+| Large replies are dropped | `test_client_bypasses_a_path_that_drops_large_replies`, not strict |
+| A firewall resets the connections to the leader | `test_client_bypasses_a_firewall_that_resets_its_leader_connections`, not strict |
+| An append repeats on a slow link | `AppendAcrossTwoGroupsEndsOnASlowLink` |
+| The growth to five managers stalls without an old one | `test_etcd_starts_without_one_old_manager_during_growth` |
+| Status misses a new etcd member | `test_status_reports_a_new_member_that_cannot_start` |
+| Standby managers' certificates expire unnoticed | `test_status_warns_of_the_certificates_of_standby_managers` |
+| A waiting manager keeps its expired certificate | `test_renewal_of_expired_certificates_ends_the_wait_for_a_quorum` |
+| A chunk's copy or a batch of flushes exceeds the largest frame | None for either. They take one and two million extents, and the simulated network aborts at such a frame |
+| Pending truncations saturate the manager | None. It takes 4,000 files, and shows only as CPU time |
+| Small records delay other files | None. It takes 600 MB of 240-byte records on five saturated cores |
+| DNS delays a failover | None. It needs a private resolver and the production timeouts for 40 s |
+| The report of 8,192 groups is too large | `ReportsOfManyDegradedGroupsFitIntoAManagerRequest` (no control) |
+| A group's tail retains whole frames | None. It shows as hundreds of MiB of a process's memory, after a minute of writes |
+| `unlink` in a deep tree | None. It takes 20,000 directories, and shows only as a duration |
+| A reserved file waits for the slowest backup | `WriteToAReservedFileDoesNotWaitForTheSlowestBackup` |
+| A repaired file fails `seal --check` | `test_repaired_file_passes_the_check_of_a_seal` |
+| A rebuild stalls on unequal servers | `LargeServerIsRebuiltBesideFullSmallOnes` |
+| A slow survey exhausts its reservation | `SlowSurveyOfSingleRecordsFitsIntoItsReservation`. It forces narrow stripes with `min_stripe_bytes`, because no simulated primary is busy |
+| Added servers get no data | `SecondServersOfRacksGetStoredData` |
+| A rebuild stalls in a retired set | `ServerOfAFullRetiredSetIsRebuilt` |
+| A new primary forgets narrow stripes | `NewPrimaryMergesTheNarrowStripesOfItsPredecessor` |
+| Groups keep three members after the upgrade | None. It needs ten nearly full servers that 0.3.0 has written |
+| The next survey fails after a deletion | `NextSurveyGetsTheSpaceOfADeletedOne` |
+| One full disk of four stalls `fsync` | `OverwritesBesideOneFullDiskStallNoSurvey` |
+| A waiting group keeps the trash | `TrashIsPurgedForWritesOfOtherGroups` |
+| The trash is not free while a server is down | `TrashIsFreeSpaceWhileAServerIsDown` |
+| A quota leaks at each `open` | `WriteThatDirectlyFollowsAnOpenObeysTheQuota` |
+
 ## Space and copies
 
 | Trigger | Effect |
