@@ -1,6 +1,7 @@
 """Expected failures: outages of clients and servers that outlast their fault."""
 
 import contextlib
+import errno
 import os
 import select
 import shutil
@@ -206,7 +207,7 @@ def test_reader_without_descriptors_blocks_no_writer(private_cluster):
 
 @pytest.mark.loads_library
 @expect_known_issue("a listing reports the accepted loss although it has no hole")
-def test_repaired_file_passes_the_check_of_a_seal(private_cluster):
+def test_seek_finds_the_data_of_a_repaired_file(private_cluster):
     cluster = private_cluster
     cluster.start("--servers", 3)
     save_range(cluster, 0, MIB)
@@ -224,6 +225,9 @@ def test_repaired_file_passes_the_check_of_a_seal(private_cluster):
         file.pwrite(CONTENT[: 2 * MIB], 0)
         file.truncate(2 * MIB)
     assert read_range(cluster, 0, 4 * MIB) == CONTENT[: 2 * MIB]
-    layout = ("--record-size", MIB, "--header-size", 0)
-    result = run_seamfs("seal", cluster.client_file, "survey", "--check", *layout, check=False)
-    require_condition(result.returncode == 0, result.stdout + result.stderr)
+    with open(cluster.mount() / "survey", "rb", buffering=0) as file:
+        try:
+            assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 0
+        except OSError as error:
+            require_condition(error.errno != errno.EIO, "SEEK_DATA fails with EIO")
+            raise

@@ -52,7 +52,7 @@ Each was also run once without its trigger, and then met that assertion, except 
 | A group's tail retains whole frames | None. It shows as hundreds of MiB of a process's memory, after a minute of writes |
 | `unlink` in a deep tree | None. It takes 20,000 directories, and shows only as a duration |
 | A reserved file waits for the slowest backup | `WriteToAReservedFileDoesNotWaitForTheSlowestBackup` |
-| A repaired file fails `seal --check` | `test_repaired_file_passes_the_check_of_a_seal` |
+| A seek for data fails in a repaired file | `test_seek_finds_the_data_of_a_repaired_file` |
 | A rebuild stalls on unequal servers | `LargeServerIsRebuiltBesideFullSmallOnes` |
 | A slow survey exhausts its reservation | `SlowSurveyOfSingleRecordsFitsIntoItsReservation`. It forces narrow stripes with `min_stripe_bytes`, because no simulated primary is busy |
 | Added servers get no data | `SecondServersOfRacksGetStoredData` |
