@@ -5,14 +5,16 @@ import ctypes
 import errno
 import os
 import subprocess
+import time
 
 import pytest
-from local_cluster import RECORD_SIZE, expect_errno, wait_until
+from local_cluster import RECORD_SIZE, expect_errno, start_mount_process, wait_until
 from test_mount_appends import AT_EMPTY_PATH, AT_STATX_DONT_SYNC, LIBC, run_mount_process
 from test_mount_permissions import CALLER_UID, OTHER_UID, expect_refusal, switch_user
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 STATX_UID = 0x8
+MNT_EXPIRE = 0x4
 
 
 def get_cached_owner(descriptor):
@@ -97,6 +99,29 @@ def test_new_owner_reaches_an_open_descriptor(directories, directory, writer, na
         wait_until(lambda uid=uid: get_cached_owner(descriptor) == uid, timeout=60)
     with switch_user():
         os.fchmod(descriptor, 0o750)
+
+
+def test_new_owner_reaches_the_root_of_a_mount(cluster, directories, unique_name, tmp_path):
+    with (
+        start_mount_process(cluster, tmp_path, options=["-o", f"subdirectory={unique_name}"]),
+        open_descriptor(tmp_path, os.O_PATH) as root,
+    ):
+        os.fstat(root)
+        os.chown(directories[1], CALLER_UID, -1)
+        wait_until(lambda: get_cached_owner(root) == CALLER_UID, timeout=60)
+
+
+@pytest.mark.parametrize("name", ["directory", "."])
+def test_remote_chmod_does_not_use_an_idle_mount(cluster, directories, unique_name, tmp_path, name):
+    """A use can fail umount with EBUSY. Any use since the first MNT_EXPIRE fails the second."""
+    (directories[1] / "directory").mkdir()
+    with start_mount_process(cluster, tmp_path, options=["-o", f"subdirectory={unique_name}"]):
+        os.listdir(tmp_path / name)
+        time.sleep(1)  # For RELEASEDIR and the probe at the start.
+        assert LIBC.umount2(bytes(tmp_path), MNT_EXPIRE) == -1
+        (directories[1] / name).chmod(0o711)
+        time.sleep(0.5)
+        assert LIBC.umount2(bytes(tmp_path), MNT_EXPIRE) == 0
 
 
 @pytest.mark.parametrize("name", ["file", "."])

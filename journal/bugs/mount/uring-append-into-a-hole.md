@@ -28,6 +28,20 @@ A tester (a model) showed that limit as a loss on b63f1d44, in 3 of 3 runs. The 
 has read that size. The mount now takes it after a refresh, if the file is open with `O_DIRECT` or has had an unproven write.
 `test_aio_overwrite_succeeds_at_a_size_that_another_thread_has_replaced` fails without that.
 
+## A completed entry matched an append
+
+A tester (a model) found these regressions of the two changes above.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An append with an intact entry landed in a hole, and was lost | A completed write of another file had the same descriptor number, buffer and offset. The change had deleted the refusal for a visible `RWF_APPEND` entry | Both rules apply | `test_uring_append_beside_a_completed_entry_fills_no_hole` |
+| A positioned AIO write into a hole failed with `ESTALE` | The mount saw `O_DIRECT` only in OPEN, and `fcntl` had set it | Each WRITE's flags count too | `test_aio_write_fills_a_hole_after_fcntl_has_set_o_direct` |
+| By reading, a `pwrite` could fail with `ESTALE` if its thread lacked a CPU for 1 s | A thread that stayed runnable counted as outside its call | It must also use 100 ms of CPU time, or stay runnable for 60 s | `CallerTest.ThreadThatLacksACpuIsAwaited` |
+
+- **Limit.** Nothing shows which entries are in flight. If the append's entry is gone too, a completed one still matches, and `test_uring_append_with_only_a_completed_entry_fills_no_hole` is expected to fail.
+  The only sound rule refuses every io_uring write at a stale size, which would fail the ordinary writes of a survey.
+- **Limit.** The first AIO write after the `fcntl` can still be refused. Preventing that needs the inode lock in every `stat` of a growing file with a writer.
+
 ## Open: callers that the mount cannot trace
 
 Their requests for `pwrite` and for `RWF_APPEND` are identical, so the mount can only refuse both or neither.

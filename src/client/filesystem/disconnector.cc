@@ -40,8 +40,11 @@ void Disconnector::handle_file_release() {
 
 void Disconnector::close_all_handles() {
   while (!handles_.get_entries().empty()) {
-    client_.close(handles_.get_entries().begin()->first, [this](Status status) {
-      if (!status && status_) status_ = std::move(status);
+    const auto& [id, handle] = *handles_.get_entries().begin();
+    // The close of a read-only handle also fails if only its session has ended.
+    const bool can_report_loss = handle.is_writable || !handle.inherited_loss;
+    client_.close(id, [this, can_report_loss](Status status) {
+      if (can_report_loss && !status && status_) status_ = std::move(status);
     });
   }
   if (handles_.get_open_file_count() == 0) complete_stripes();

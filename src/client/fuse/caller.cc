@@ -22,6 +22,9 @@ namespace {
 
 constexpr auto kSleepTimeout = std::chrono::seconds(60);
 constexpr auto kShortSleepTimeout = std::chrono::seconds(1);
+// Far more than a thread needs between sending a request and sleeping.
+constexpr auto kMaxCpuTimeBeforeSleep = std::chrono::milliseconds(100);
+constexpr auto kCpuTimePollInterval = std::chrono::milliseconds(10);
 constexpr auto kSleepPollInterval = std::chrono::microseconds(1);
 // The timer slack makes the shortest sleep last about this long.
 constexpr auto kYieldDuration = std::chrono::microseconds(50);
@@ -88,19 +91,37 @@ uint64_t parse_field(const std::string& text, int base, std::string_view field) 
   return std::strtoull(&text[position + field.size() + 2], nullptr, base);
 }
 
+// Returns the sum of the thread's user and system time, or zero on failure.
+std::chrono::milliseconds read_cpu_time(pid_t thread_id) {
+  constexpr int kSkippedFieldCount = 11;  // Between the name and utime.
+  const std::string text = read_proc_file(thread_id, fmt::format("task/{}/stat", thread_id));
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  std::string field;
+  for (int index = 0; index < kSkippedFieldCount; ++index) fields >> field;
+  int64_t user_ticks = 0, system_ticks = 0;
+  fields >> user_ticks >> system_ticks;
+  return std::chrono::milliseconds((user_ticks + system_ticks) * 1000 / sysconf(_SC_CLK_TCK));
+}
+
 }  // namespace
 
 std::optional<SystemCall> read_system_call(pid_t thread_id, bool is_waiting) {
   // The thread queues its request before it sleeps, and shows its registers only while it sleeps.
   const auto start_time = std::chrono::steady_clock::now();
+  std::optional<std::chrono::milliseconds> start_cpu_time;
   std::string text;
   while ((text = read_system_call_file(thread_id)) == "running\n") {
     const auto elapsed = std::chrono::steady_clock::now() - start_time;
-    if (elapsed >= (is_waiting ? kSleepTimeout : kShortSleepTimeout)) break;
+    if (elapsed >= kSleepTimeout) break;
     if (elapsed < kYieldDuration) {
       std::this_thread::yield();
-    } else {
+    } else if (is_waiting || elapsed < kShortSleepTimeout) {
       std::this_thread::sleep_for(kSleepPollInterval);
+    } else {  // A thread that only lacks a CPU may still be inside its call.
+      const auto cpu_time = read_cpu_time(thread_id);
+      if (!start_cpu_time) start_cpu_time = cpu_time;
+      if (cpu_time - *start_cpu_time >= kMaxCpuTimeBeforeSleep) break;
+      std::this_thread::sleep_for(kCpuTimePollInterval);
     }
   }
   // The fields are the number, the arguments, the stack pointer and the program counter.

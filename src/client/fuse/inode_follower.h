@@ -25,6 +25,8 @@ class InodeFollower {
 
   // Makes the newest of the pending updates on the calling thread.
   void update_recent_inodes();
+  // Schedules an update, as a revoke does.
+  void add_inode(InodeId inode);
 
  private:
   struct Update {
@@ -32,7 +34,6 @@ class InodeFollower {
     Duration delay{};  // Before the next attempt.
   };
 
-  void add_inode(InodeId inode);
   void run_updates(const std::stop_token& stop_token);
 
   BlockingClient& client_;

@@ -10,11 +10,12 @@ namespace seamfs {
 // kernel discards the error of a RELEASE, and a program may ignore that of close(). Thread-safe.
 class LossRecord {
  public:
-  // `status` is that of a writable handle's close. ENOSPC leaves the bytes waiting, and ESTALE
-  // means that the file was deleted.
+  // `status` is that of a writable handle's close. EPERM means that a write-once file has refused
+  // bytes. ENOSPC leaves the bytes waiting, and ESTALE means that the file was deleted.
   void record_close(const Status& status) {
     const std::lock_guard lock(mutex_);
-    if (!first_loss_ || status || status.error().code != EIO) return;
+    if (!first_loss_ || status) return;
+    if (status.error().code != EIO && status.error().code != EPERM) return;
     first_loss_ = make_error(EIO, "a closed file was not saved: {}", status.error().message);
   }
 

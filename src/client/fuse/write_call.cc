@@ -152,19 +152,35 @@ bool has_piece_bytes(const WritePiece& piece, const std::vector<Segment>& segmen
   return rest.empty();
 }
 
-// True if an entry describes `piece` as a positioned write. The entry of a fixed file names no
-// inode, and that of a splice no bytes.
+bool is_write_entry(const io_uring_sqe& entry) {
+  return entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
+         entry.opcode == IORING_OP_WRITE_FIXED;
+}
+
+// Compares no bytes, because a program may reuse its vectors once it has submitted them.
+bool may_append_to_file(const io_uring_sqe& entry, const WritePiece& piece) {
+  if (!is_write_entry(entry) || (entry.rw_flags & RWF_APPEND) == 0) return false;
+  if ((entry.flags & IOSQE_FIXED_FILE) != 0) return true;
+  const auto descriptor = read_descriptor(piece.thread_id, entry.fd);
+  return !descriptor || descriptor->inode == piece.inode;
+}
+
+// True if an entry describes `piece` as a positioned write, and none may append to its file. A
+// completed entry can match too, because descriptor numbers and buffers are reused. The entry of a
+// fixed file names no inode, and that of a splice no bytes.
 bool is_positioned_uring_write(const WritePiece& piece) {
   std::vector<io_uring_sqe> entries = list_uring_entries(piece.thread_id);
+  if (std::ranges::any_of(
+          entries, [&](const io_uring_sqe& entry) { return may_append_to_file(entry, piece); })) {
+    return false;
+  }
   // The nearest entry usually matches, and each comparison needs system calls.
   std::ranges::sort(entries, {},
                     [&](const io_uring_sqe& entry) { return piece.kernel_offset - entry.off; });
   return std::ranges::any_of(entries, [&](const io_uring_sqe& entry) {
     const bool is_splice = entry.opcode == IORING_OP_SPLICE;
     const bool is_vectored = entry.opcode == IORING_OP_WRITEV;
-    const bool is_write =
-        is_vectored || entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITE_FIXED;
-    if (is_write ? (entry.rw_flags & RWF_APPEND) != 0 : !is_splice) return false;
+    if (is_write_entry(entry) ? (entry.rw_flags & RWF_APPEND) != 0 : !is_splice) return false;
     const uint64_t max_length = is_vectored ? kMaxCallBytes : entry.len;
     if (entry.off != kFilePosition && piece.kernel_offset - entry.off >= max_length) return false;
     uint64_t begin = entry.off;

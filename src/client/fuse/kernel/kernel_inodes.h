@@ -44,6 +44,7 @@ class KernelInode {
   // Of the last reply with attributes, or 0. The kernel drops all pages when it changes.
   std::atomic<int64_t> modification_time_ns = 0;
   std::atomic<InodeId> parent = 0;  // Of a directory's dentry, or 0 if that is not known.
+  std::atomic<int64_t> directory_handle_count = 0;
 
   // Call before a reply to SETATTR or LINK, whose values the kernel applies unconditionally.
   void record_forced_reply(RequestOrigin origin, const wire::Inode& inode, uint64_t reply_size);

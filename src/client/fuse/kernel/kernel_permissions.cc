@@ -35,6 +35,12 @@ bool KernelPermissions::is_outdated(const Permissions& permissions) const {
   return expected_.value_or(permissions) != permissions;
 }
 
+bool KernelPermissions::is_owner_outdated(const Permissions& permissions) const {
+  const std::lock_guard lock(mutex_);
+  const auto [mode, uid, gid] = expected_.value_or(permissions);
+  return Permissions{std::get<0>(permissions), uid, gid} != permissions;
+}
+
 bool KernelPermissions::needs_locked_request(const Permissions& permissions) const {
   const std::lock_guard lock(mutex_);
   return forced_reply_ && forced_reply_->permissions != permissions;

@@ -35,6 +35,8 @@ class KernelPermissions {
   [[nodiscard]] bool is_confirmed(const Permissions& permissions) const;
   // True if the last reply had other values.
   [[nodiscard]] bool is_outdated(const Permissions& permissions) const;
+  // Likewise, but ignores the mode.
+  [[nodiscard]] bool is_owner_outdated(const Permissions& permissions) const;
   // True if the kernel may yet apply a forced reply with other values.
   [[nodiscard]] bool needs_locked_request(const Permissions& permissions) const;
 

@@ -11,14 +11,19 @@ DirectoryReader* get_reader(const fuse_file_info* file) {
   return reinterpret_cast<DirectoryReader*>(file->fh);  // NOLINT(performance-no-int-to-ptr)
 }
 
-Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* file) {
-  file->fh = reinterpret_cast<uintptr_t>(new DirectoryReader(request.mount.client, inode));
-  if (!request.reply(fuse_reply_open, file)) delete get_reader(file);
+Status handle_releasedir(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  --request.mount.inodes.get_inode(inode)->directory_handle_count;
+  delete get_reader(file);
   return {};
 }
 
-Status handle_releasedir(Request& /*request*/, fuse_ino_t /*inode*/, fuse_file_info* file) {
-  delete get_reader(file);
+Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* file) {
+  MountState& mount = request.mount;
+  ++mount.inodes.get_inode(inode)->directory_handle_count;
+  // The follower has ignored the revokes of a directory without handles.
+  if (!update_permissions(mount, inode)) mount.owners.add_inode(inode);
+  file->fh = reinterpret_cast<uintptr_t>(new DirectoryReader(mount.client, inode));
+  if (!request.reply(fuse_reply_open, file)) return handle_releasedir(request, inode, file);
   return {};
 }
 

@@ -25,7 +25,7 @@ namespace seamfs {
 // Moves or drops the dentry of a directory that another node has renamed or removed. Returns false
 // if the directory may still change without a revoke, or the kernel could not move the dentry.
 bool update_dentry(MountState& mount, InodeId directory);
-// Gives the kernel the mode and owner of a directory or open file that another node has changed.
+// Gives the kernel the mode and owner of the root or an open inode that another node has changed.
 // Returns false if they may still change without a revoke.
 bool update_permissions(MountState& mount, InodeId inode_id);
 

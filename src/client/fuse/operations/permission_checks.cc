@@ -60,12 +60,17 @@ void publish_directory_permissions(MountState& mount, KernelInode& inode,
 
 bool update_permissions(MountState& mount, InodeId inode_id) {
   const auto inode = mount.inodes.get_inode(inode_id);
-  const bool is_directory = inode_id == mount.root.get_inode() || inode->get_entry().parent != 0;
-  if (!is_directory && !is_file_open(mount, inode_id)) return true;
+  // A probe makes umount fail with EBUSY, as a descriptor does anyway. A call by path gets the new
+  // values from LOOKUP or GETATTR, except that neither precedes the check of the root's owner.
+  const bool is_root = inode_id == mount.root.get_inode();
+  const bool is_open = inode->directory_handle_count > 0 || is_file_open(mount, inode_id);
+  if (!is_open && !is_root) return true;
   const auto current = mount.client.call(&Client::get_inode, inode_id);
   if (!current) return true;
-  if (get_kernel_permissions(mount, *inode).is_outdated(get_permissions(*current))) {
-    if (is_directory) {
+  const KernelPermissions& record = get_kernel_permissions(mount, *inode);
+  const Permissions permissions = get_permissions(*current);
+  if (is_open ? record.is_outdated(permissions) : record.is_owner_outdated(permissions)) {
+    if (S_ISDIR(current->mode())) {
       publish_directory_permissions(mount, *inode, *current);
     } else {
       std::ignore = mount.sizes.publish_permissions(*inode, *current);

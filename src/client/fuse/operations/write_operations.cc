@@ -87,6 +87,8 @@ Status handle_write(Request& request, fuse_ino_t inode_id, const char* data, siz
   MountState& mount = request.mount;
   const auto inode = mount.inodes.get_inode(inode_id);
   remove_set_id_bits(request, inode->id);
+  // No request reports an fcntl() that sets this flag.
+  if ((file->flags & O_DIRECT) != 0) inode->size.expect_unproven_writes();
   WritePiece piece{inode_id,
                    file->fh,
                    file->flags,
