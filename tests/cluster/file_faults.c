@@ -2,7 +2,7 @@
 // - pread() of FAULT_INODE fails in the sector at FAULT_OFFSET, until all of it is written again.
 // - With FAULT_CHMOD, every change of a mode fails.
 // - With FAULT_CLOSE, the close of standard output fails.
-#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <stdbool.h>
@@ -23,7 +23,7 @@ static off_t find_bad_sector(int descriptor) {
       file.st_ino != strtoull(inode_number, NULL, 10)) {
     return -1;
   }
-  return atoll(getenv("FAULT_OFFSET"));
+  return strtoll(getenv("FAULT_OFFSET"), NULL, 10);
 }
 
 static int fail_with_error(int code) {
@@ -57,7 +57,9 @@ int fchmod(int descriptor, mode_t mode) {
 }
 
 int close(int descriptor) {
-  const int result = syscall(SYS_close, descriptor);
+  // TSan reports a race on the next descriptor with this number unless it sees the close.
+  int (*const next_close)(int) = dlsym(RTLD_NEXT, "close");
+  const int result = next_close(descriptor);
   return descriptor == STDOUT_FILENO && getenv("FAULT_CLOSE") != NULL ? fail_with_error(EIO)
                                                                       : result;
 }

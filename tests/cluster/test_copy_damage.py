@@ -29,7 +29,7 @@ MANIFEST_DIRECTORY = ".seamfs-copy/files/line"
 def fault_library(tmp_path_factory):
     path = tmp_path_factory.mktemp("faults") / "file_faults.so"
     source = Path(__file__).with_name("file_faults.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", path, source], check=True)
+    subprocess.run(["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", path, source], check=True)
     return path
 
 
