@@ -9,6 +9,14 @@
 - **Tests.** `TreeStateTest.Removal*`, `test_removal_beside_a_job_is_restored_completely`, `test_restore_fails_if_it_may_omit_a_part_of_the_removal`.
 - **Cost.** The result is the tree without the removal, which need not be a state that it had. `--time` still gives one.
 
+## Regression: a file that a directory had replaced
+
+- **Found by** a tester (a model), before a release.
+- **Symptom.** A process deleted the file `out`, a job created `out/0`, and the process deleted the tree. The restore returned the old file, and failed for the others with `ENOTDIR`.
+- **Cause.** Only equal paths counted as a conflict, not an ancestor or a descendant.
+- **Fix.** `FilePathSet` tests all three. It also replaces the same comparison for entries without an origin, replaced files and the count of omitted files.
+- **Tests.** `TreeStateTest.RemovalOmitsAnEarlier*` and `EntriesWithoutOriginYieldNoFileBelowAnother`.
+
 ## A journal with an unusual name undid a commit
 
 - **Found by** a review by a model.

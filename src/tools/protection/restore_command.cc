@@ -3,7 +3,6 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
-#include <set>
 
 #include "client/api/path_resolver.h"
 #include "client/api/restoration.h"
@@ -88,10 +87,10 @@ Result<Selection> select_entries(Entries entries, const RestoreOptions& options)
       std::ranges::min_element(selection.entries, {}, &wire::AuditEvent::time_ns)->time_ns();
   selection.time_ns = options.time_ns.value_or(first_time_ns);
   // The files that were replaced later belong to that state too.
-  std::set<std::string> paths;
-  for (const wire::AuditEvent& entry : selection.entries) paths.insert(entry.path());
+  FilePathSet paths;
+  for (const wire::AuditEvent& entry : selection.entries) paths.insert_path(entry.path());
   for (wire::AuditEvent& entry : select_tree_state(replaced_entries, first_time_ns)) {
-    if (!paths.contains(entry.path())) selection.entries.push_back(std::move(entry));
+    if (paths.insert_path(entry.path())) selection.entries.push_back(std::move(entry));
   }
   SEAMFS_RETURN_IF_ERROR(check_journals(selection.entries, options));
   fmt::print(stderr, "Restoring the state just before {}.\n", format_time(*selection.time_ns));

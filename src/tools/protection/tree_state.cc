@@ -4,7 +4,6 @@
 #include <chrono>
 #include <map>
 #include <ranges>
-#include <set>
 #include <string_view>
 
 #include "shared/common/result.h"
@@ -23,7 +22,7 @@ using ProcessId = std::pair<uint64_t, uint32_t>;  // With its session.
 struct Removal {
   const wire::AuditEvent* first = nullptr;
   int64_t last_creation_time_ns = 0;  // Of the files that the process has created itself.
-  std::set<std::string_view> paths;
+  FilePathSet paths;
 };
 
 ProcessId get_process(const wire::AuditEvent& entry) {
@@ -38,16 +37,26 @@ bool are_in_one_series(const wire::AuditEvent& earlier, const wire::AuditEvent& 
 
 }  // namespace
 
+bool FilePathSet::insert_path(const std::string& path) {
+  for (size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+    if (paths_.contains(std::string_view(path).substr(0, end))) return false;
+  }
+  const std::string prefix = path + '/';
+  const auto descendant = paths_.lower_bound(prefix);
+  if (descendant != paths_.end() && descendant->starts_with(prefix)) return false;
+  return paths_.insert(path).second;
+}
+
 int64_t find_last_series_time_ns(const std::vector<wire::AuditEvent>& entries) {
   SEAMFS_CHECK(!entries.empty());
   const wire::AuditEvent* first = &entries.back();
   int64_t time_ns = first->time_ns();
   int64_t last_link_time_ns = 0;
   // An entry without an origin shows when it got its path only by an earlier file of that path.
-  std::set<std::string_view> paths;
+  FilePathSet paths;
   for (const wire::AuditEvent& entry : std::views::reverse(entries)) {
     if (entry.time_ns() <= last_link_time_ns || !are_in_one_series(entry, *first) ||
-        !paths.insert(entry.path()).second) {
+        !paths.insert_path(entry.path())) {
       break;
     }
     first = &entry;
@@ -59,15 +68,15 @@ int64_t find_last_series_time_ns(const std::vector<wire::AuditEvent>& entries) {
 
 std::vector<wire::AuditEvent> select_tree_state(const std::vector<wire::AuditEvent>& entries,
                                                 int64_t time_ns) {
-  std::map<std::string_view, const wire::AuditEvent*> entry_by_path;
+  FilePathSet paths;
+  std::vector<wire::AuditEvent> selected_entries;
   for (const wire::AuditEvent& entry : entries) {
-    if (entry.origin().link_time_ns() < time_ns && time_ns <= entry.time_ns()) {
-      entry_by_path.try_emplace(entry.path(), &entry);
+    if (entry.origin().link_time_ns() < time_ns && time_ns <= entry.time_ns() &&
+        paths.insert_path(entry.path())) {
+      selected_entries.push_back(entry);
     }
   }
-  std::vector<wire::AuditEvent> selected_entries;
-  selected_entries.reserve(entry_by_path.size());
-  for (const auto& [path, entry] : entry_by_path) selected_entries.push_back(*entry);
+  std::ranges::sort(selected_entries, {}, &wire::AuditEvent::path);
   return selected_entries;
 }
 
@@ -75,10 +84,10 @@ std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditE
   std::vector<wire::AuditEvent> selection =
       select_tree_state(entries, find_last_series_time_ns(entries));
   std::map<ProcessId, Removal> removals;
-  std::set<std::string> selected_paths;
+  FilePathSet selected_paths;
   for (const wire::AuditEvent& entry : selection) {
     removals.try_emplace(get_process(entry));
-    selected_paths.insert(entry.path());
+    selected_paths.insert_path(entry.path());
   }
   for (const wire::AuditEvent& entry : std::views::reverse(entries)) {
     const auto process = removals.find(get_process(entry));
@@ -86,7 +95,7 @@ std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditE
     Removal& removal = process->second;
     if ((removal.first != nullptr && !are_in_one_series(entry, *removal.first)) ||
         entry.time_ns() <= removal.last_creation_time_ns ||
-        !removal.paths.insert(entry.path()).second) {
+        !removal.paths.insert_path(entry.path())) {
       removals.erase(process);
       continue;
     }
@@ -95,7 +104,7 @@ std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditE
       removal.last_creation_time_ns =
           std::max(removal.last_creation_time_ns, entry.origin().link_time_ns());
     }
-    if (selected_paths.insert(entry.path()).second) selection.push_back(entry);
+    if (selected_paths.insert_path(entry.path())) selection.push_back(entry);
   }
   std::ranges::sort(selection, {}, &wire::AuditEvent::path);
   return selection;
@@ -103,14 +112,14 @@ std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditE
 
 size_t count_adjacent_deletions(const std::vector<wire::AuditEvent>& entries,
                                 const std::vector<wire::AuditEvent>& selection) {
-  std::set<std::string_view> paths;
-  for (const wire::AuditEvent& entry : selection) paths.insert(entry.path());
+  FilePathSet paths;
+  for (const wire::AuditEvent& entry : selection) paths.insert_path(entry.path());
   size_t count = 0;
   const wire::AuditEvent* later = nullptr;
   for (const wire::AuditEvent& entry : std::views::reverse(entries)) {
     if (later != nullptr && !are_in_one_series(entry, *later)) break;
     later = &entry;
-    if (!entry.origin().is_deleted_by_creator() && paths.insert(entry.path()).second) ++count;
+    if (!entry.origin().is_deleted_by_creator() && paths.insert_path(entry.path())) ++count;
   }
   return count;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "shared/protocol/audit.pb.h"
@@ -8,6 +10,16 @@
 // Selects entries of the trash whose files had their paths at the same time. Each function takes
 // the entries of one directory tree, oldest first.
 namespace seamfs {
+
+// The paths of files that can exist at the same time.
+class FilePathSet {
+ public:
+  // Returns false, and has no effect, if the set has `path`, an ancestor or a descendant of it.
+  bool insert_path(const std::string& path);
+
+ private:
+  std::set<std::string, std::less<>> paths_;
+};
 
 // Returns the time at which the last series of deletions began. `entries` must not be empty.
 // A series ends at a pause, and at a file that was deleted before one of the series got its path.
@@ -22,7 +34,7 @@ std::vector<wire::AuditEvent> select_tree_state(const std::vector<wire::AuditEve
 std::vector<wire::AuditEvent> select_last_removal(const std::vector<wire::AuditEvent>& entries);
 
 // Counts the files that `selection` omits although they may belong to the same removal: no pause
-// follows their deletion, their creator did not delete them, and no selected file has their path.
+// follows their deletion, their creator did not delete them, and no selected path conflicts.
 size_t count_adjacent_deletions(const std::vector<wire::AuditEvent>& entries,
                                 const std::vector<wire::AuditEvent>& selection);
 

@@ -62,6 +62,26 @@ TEST(TreeStateTest, RemovalEndsAtTheProcessOwnCreationAndAtARepeatedPath) {
   EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(5));
 }
 
+TEST(TreeStateTest, RemovalOmitsAnEarlierFileWithThePathOfADirectory) {
+  const Entries entries = {make_entry("/r/out", 1, 2), make_entry("/r/out.log", 1, 4),
+                           make_entry("/r/out/0", 3, 5), make_entry("/r/out/a/1", 3, 6)};
+  EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(4, 5, 6));
+  EXPECT_EQ(count_adjacent_deletions(entries, select_last_removal(entries)), 0);
+}
+
+TEST(TreeStateTest, RemovalOmitsAnEarlierDirectoryWithThePathOfAFile) {
+  const Entries entries = {make_entry("/r/out/a/0", 1, 2), make_entry("/r/out.log", 1, 4),
+                           make_entry("/r/out", 3, 5, 2)};
+  EXPECT_THAT(list_ids(select_last_removal(entries)), ElementsAre(5, 4));
+  EXPECT_EQ(count_adjacent_deletions(entries, select_last_removal(entries)), 0);
+}
+
+TEST(TreeStateTest, EntriesWithoutOriginYieldNoFileBelowAnother) {
+  const Entries entries = {make_entry("out", 0, 1), make_entry("out/0", 0, 2)};
+  EXPECT_THAT(list_default_ids(entries), ElementsAre(2));
+  EXPECT_THAT(list_ids(select_tree_state(entries, kSecondNs)), ElementsAre(1));
+}
+
 TEST(TreeStateTest, OmittedDeletionsOfOtherProcessesAreCountedUpToAPause) {
   const Entries entries = {make_entry("a", 1, 2, 1), make_entry("b", 1, 20, 2),
                            make_entry("c", 1, 21, 3), make_entry("d", 22, 23, 4)};
