@@ -131,6 +131,8 @@ seamfs_add_rule_test(D2.repair scenario_test
                      LastIntactCopyTest.RepairOfACorruptChunkKeepsTheBytesThatItsSourceLacks)
 seamfs_add_rule_test(D2.corrupt scenario_test
                      LastIntactCopyTest.ResyncLeavesNoHoleForCorruptBytesThatThePrimaryLacks)
+seamfs_add_rule_test(D3.placeholder_version scenario_test
+                     LastIntactCopyTest.PlaceholderProvesThatTheBytesOfAReturnedDiskAreCurrent)
 seamfs_add_rule_test(D3.placeholder scenario_test
                      LastIntactCopyTest.CorruptBytesDoNotStopTheRebuildOfAnEmptyDisk)
 seamfs_add_rule_test(R7.missing_disk scenario_test

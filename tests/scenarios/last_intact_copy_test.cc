@@ -21,10 +21,10 @@ class LastIntactCopyTest : public ReplicaIntegrityTest {
   }
 
   // Restarts a running server, which empties its caches.
-  void corrupt_chunk(TargetId target) {
+  void corrupt_chunk(TargetId target, uint64_t version = 1) {
     const bool is_running = cluster.is_target_ready(target);
     cluster.stop_server(target);
-    const std::string bytes = make_bytes(damaged_range);
+    const std::string bytes = make_bytes(damaged_range, version);
     ASSERT_TRUE(cluster.get_disk(target).corrupt_extent(
         copy_to_extents(0, std::as_bytes(std::span(bytes))).front().data));
     if (is_running) cluster.start_server(target);
@@ -53,6 +53,25 @@ class LastIntactCopyTest : public ReplicaIntegrityTest {
     cluster.send_admin_request(request);
     cluster.start_server(backup);
     cluster.run_for(30s);
+  }
+
+  // `backup` misses a write of `version`, which `damaged_range` has afterwards. It returns while
+  // only the rebuilt replica runs, and the two corrupt ones return later.
+  void resync_backup_from_placeholders(ByteRange missed_range, uint64_t version) {
+    cluster.stop_server(backup);
+    ASSERT_OK(save_range(file, missed_range, version));
+    cluster.run_for(7s);
+    const std::array corrupt_targets{primary, other_backup};
+    for (const TargetId target : corrupt_targets) corrupt_chunk(target, version);
+    ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
+    for (const TargetId target : corrupt_targets) {
+      cluster.stop_server(target);
+      cluster.run_for(3s);
+    }
+    cluster.start_server(backup);
+    cluster.run_for(15s);
+    for (const TargetId target : corrupt_targets) cluster.start_server(target);
+    cluster.run_for(15s);
   }
 
   const wire::Group& get_group() { return cluster.get_map().groups.at(0); }
@@ -221,6 +240,21 @@ TEST_F(LastIntactCopyTest, ReturnedDiskReplacesThePlaceholdersOfARebuild) {
   ASSERT_OK(verify_damaged_range());
   ASSERT_TRUE(cluster.wait_for_full_replication());
   ASSERT_OK(check_replicas(cluster));
+}
+
+TEST_F(LastIntactCopyTest, PlaceholderProvesThatTheBytesOfAReturnedDiskAreCurrent) {
+  ASSERT_NO_FATAL_FAILURE(
+      resync_backup_from_placeholders({damaged_range.end + 10, damaged_range.end + 20}, 1));
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  ASSERT_OK(verify_damaged_range());
+  ASSERT_TRUE(cluster.wait_for_full_replication());
+  ASSERT_OK(check_replicas(cluster));
+}
+
+TEST_F(LastIntactCopyTest, PlaceholderOfAMissedOverwriteProvesNothing) {
+  ASSERT_NO_FATAL_FAILURE(resync_backup_from_placeholders(damaged_range, 2));
+  EXPECT_THAT(run_scrub(), ElementsAre(inode));
+  EXPECT_EQ(get_read_error(), EIO);
 }
 
 TEST_F(LastIntactCopyTest, MissingStripeOutlastsAScrubThatCannotSearchItsSet) {

@@ -11,5 +11,7 @@
 - **Failed attempt.** At first only a write released the rewritten stripes. An idle cluster then kept them for good, also on a drained server, as
   `test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others` showed. A second `accept-loss` now releases them, and that test runs it. The abandoned disk then ranks last,
   because it would win with references to deleted stripes.
+  A tester (a model) also showed that the kept stripes filled the disks and stalled a drain for good. With the second `accept-loss`, which status names,
+  the drain of that script ends within 10 s at 121 MiB on each disk, as in 0.4.0 (one run at 19061618). Until then, status also advises adding a server.
 - **Test.** `MissingDiskTest`, with the rules `S6.permitted`, `S5.rewritten`, `S6.abandoned` and `S6.conversion`, and `HistoryGapTest.AcceptLossReportsWhatItGivesUp`.
 - **Cost.** An idle group stores its rewritten stripes twice until its next write or the next `accept-loss`. After an `accept-loss` that only frees space, it does not clean or convert until then.

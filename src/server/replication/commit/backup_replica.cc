@@ -357,7 +357,7 @@ Status BackupReplica::apply_copy(const wire::ChunkCopy& copy, MessagePayload pay
   FindingList findings;
   const std::set<DiskId> own_disk{context_.map.targets.at(context_.target).disk_id()};
   for (size_t index = 0; index < payload.extents.size(); ++index) {
-    if (payload.versions[index] != kPlaceholderVersion) continue;
+    if (!is_placeholder(payload.writers[index], payload.versions[index])) continue;
     findings.add_missing_bytes(chunk->inode, payload.extents[index].get_range(), own_disk);
   }
   if (local && !kept_bytes.empty()) {

@@ -91,7 +91,7 @@ std::set<DiskId> ChunkMerger::find_source_disks(RangeSet ranges) const {
     for (size_t index = 0; index < copy.extents.size(); ++index) {
       const ByteRange range = copy.extents[index].get_range();
       if (!ranges.overlaps(range) ||
-          (copy.versions[index] == kPlaceholderVersion && !takes_placeholders)) {
+          (is_placeholder(copy.writers[index], copy.versions[index]) && !takes_placeholders)) {
         continue;
       }
       ranges.erase(range);

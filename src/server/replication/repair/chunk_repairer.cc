@@ -132,11 +132,16 @@ ExtentList make_placeholders(ByteRange range) {
 void add_placeholders(ChunkData& chunk) {
   if (chunk.corrupt_ranges.empty()) return;
   MessagePayload placeholders;
-  for (const ByteRange range : chunk.corrupt_ranges.list_ranges()) {
-    std::ranges::move(make_placeholders(range), std::back_inserter(placeholders.extents));
+  for (const auto& [extent_range, version] : chunk.extent_versions) {
+    for (const ByteRange range : chunk.corrupt_ranges.list_ranges(extent_range)) {
+      std::ranges::move(make_placeholders(range), std::back_inserter(placeholders.extents));
+    }
+    const bool is_current = is_issued_by_primary(version) && !is_unverified(version) &&
+                            SEAMFS_RULE("D3.placeholder_version");
+    placeholders.writers.resize(placeholders.extents.size(), is_current ? kPlaceholderWriter : 0);
+    placeholders.versions.resize(placeholders.extents.size(),
+                                 is_current ? mark_as_unverified(version) : kPlaceholderVersion);
   }
-  placeholders.writers.resize(placeholders.extents.size());
-  placeholders.versions.resize(placeholders.extents.size(), kPlaceholderVersion);
   overwrite_bytes(chunk, placeholders);
 }
 

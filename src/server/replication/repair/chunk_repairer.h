@@ -14,14 +14,20 @@ namespace seamfs::replication {
 inline constexpr Version kIncompleteVersion{0, 1};
 // Format 3 also gave (0, 2) to such chunks.
 constexpr bool is_issued_by_primary(Version version) { return version > Version{0, 2}; }
-// The version of the zeros that a resync stores for corrupt bytes which no holder can supply. They
-// are never served, and the intact bytes replace them if a disk returns.
+// A placeholder is the zeros that a resync stores for corrupt bytes which no holder can supply. It
+// is never served, and the intact bytes replace it if a disk returns. It has this version and
+// writer 0 unless the version of the current bytes is known.
 inline constexpr Version kPlaceholderVersion = mark_as_unverified(kIncompleteVersion);
+// The writer of a placeholder that has that version, with the unverified mark. It is no session's.
+inline constexpr SessionId kPlaceholderWriter = UINT32_MAX;  // With write stamp 0.
+constexpr bool is_placeholder(SessionId writer, Version version) {
+  return writer == kPlaceholderWriter || version == kPlaceholderVersion;
+}
 inline constexpr Version kMaxVersion{UINT64_MAX, UINT64_MAX};
 
 // Returns zeros for `range`, which is in one chunk.
 ExtentList make_placeholders(ByteRange range);
-// Replaces the `corrupt_ranges` of `chunk` by extents with kPlaceholderVersion.
+// Replaces the `corrupt_ranges` of `chunk` by placeholders. Requires its `extent_versions`.
 void add_placeholders(ChunkData& chunk);
 
 // Replaces corrupt chunks by those of other holders (P8). A chunk's version determines its

@@ -76,8 +76,13 @@ std::vector<ExtentVersion> CopyReconciler::list_unexplained_bytes(
     return {};
   }
   RangeSet holes(chunk.get_range());
+  std::map<Version, RangeSet> placeholder_ranges;  // By the version of the current bytes.
   for (size_t index = 0; index < copy.extents.size(); ++index) {
-    if (!is_unverified(copy.versions[index])) holes.erase(copy.extents[index].get_range());
+    const ByteRange range = copy.extents[index].get_range();
+    if (!is_unverified(copy.versions[index])) holes.erase(range);
+    if (copy.writers[index] == kPlaceholderWriter) {
+      placeholder_ranges[remove_unverified_mark(copy.versions[index])].insert(range);
+    }
   }
   TruncateRecord truncates(file.metadata());
   truncates.add_format3_truncates(history_.format3_truncates(), chunk.inode);
@@ -106,9 +111,18 @@ std::vector<ExtentVersion> CopyReconciler::list_unexplained_bytes(
       // Versions before `first_epoch` may have been abandoned too.
       const bool is_verified =
           is_current && (version <= known_commit_ || version.epoch >= history_.first_epoch());
-      kept_bytes.push_back({range, is_verified ? written.version : mark_as_unverified(version)});
+      const Version unverified_version =
+          written.writer == kPlaceholderWriter ? kPlaceholderVersion : mark_as_unverified(version);
+      const RangeSet& current_ranges = placeholder_ranges[version];
+      for (const ByteRange part : current_ranges.list_ranges(range)) {
+        kept_bytes.push_back({part, written.version});
+      }
+      for (const ByteRange part : current_ranges.list_gaps(range)) {
+        kept_bytes.push_back({part, is_verified ? written.version : unverified_version});
+      }
     }
   }
+  std::ranges::sort(kept_bytes, {}, [](const ExtentVersion& kept) { return kept.range.begin; });
   return kept_bytes;
 }
 
@@ -120,7 +134,8 @@ MessagePayload add_kept_bytes(const MessagePayload& copy, const ChunkData& local
     while (extent != local.extents.end() && extent->get_range().end <= range.begin) ++extent;
     // The bytes are absent if they are corrupt.
     if (extent == local.extents.end() || !extent->get_range().overlaps(range)) continue;
-    builder.add_extent(extent->crop(range), local.writers[extent - local.extents.begin()], version);
+    const SessionId writer = local.writers[extent - local.extents.begin()];
+    builder.add_extent(extent->crop(range), version == kPlaceholderVersion ? 0 : writer, version);
   }
   for (size_t index = 0; index < copy.extents.size(); ++index) {
     builder.add_extent(copy.extents[index], copy.writers[index], copy.versions[index]);
