@@ -21,7 +21,7 @@ run_on_disk() {
 }
 run_on_tmpfs() {
   TMPDIR+=/tmpfs
-  mount --mkdir -t tmpfs -o mode=700 tmpfs "$TMPDIR" || return
+  mount --mkdir -t tmpfs -o mode=700,size=75% tmpfs "$TMPDIR" || return
   run_on_disk "$@"
   local exit_status=$?
   cd "$TMPDIR" && find . -xdev -type f -name log -exec cp --parents -t "$SEAMFS_DISK_DIRECTORY" {} +

@@ -11,12 +11,12 @@ suites=("${@:2}")
 export SEAMFS_BUILD_DIRECTORY=$PWD/build/$preset
 core_count=${SEAMFS_CORE_COUNT:-$(nproc)}
 
+# A worker's clusters take up to 5 GB of memory, and 11 GB under a sanitizer.
+worker_count=$((core_count > 3 ? core_count / 2 : 0))
 if [[ $preset == test ]]; then
-  worker_count=$((core_count > 3 ? core_count : 0))
   test_directory=tests
   excluded_marker=none
 else
-  worker_count=$((core_count > 3 ? core_count / 2 : 0))  # Each takes up to 8 GB of memory.
   export PYTEST_TIMEOUT=600
   # The Python interpreter cannot load an instrumented libseamfs.so.
   test_directory=tests/cluster

@@ -14,7 +14,11 @@ CI took 23 minutes on 32 cores, with up to 100 GB of memory. Its machine now has
 
 The real-time suite now runs alone, since it no longer has eight cores of its own. Lint, packaging and fuzzing run one at a time beside the other suites, in idle time.
 
-A first run of the functional suite at a low priority, beside eight other jobs and a load average of 50, failed 88 of 363 tests, and its managers' calls to etcd timed out. It says nothing about an idle machine.
+A first run of the functional suite at a low priority, beside eight other jobs and a load average of 50, failed 88 of 363 tests, and its managers' calls to etcd timed out. We blamed the load.
+The next run, at a normal priority, failed from the same test on. The clusters of eight workers had filled their tmpfs, which has half of the memory by default:
+each worker has up to three clusters of 0.9 to 1.6 GB. There is now one worker for two cores, and the tmpfs may take three quarters of the memory.
+
+Three ASan workers beside three TSan workers exhausted 64 GiB, so those suites now run one after the other.
 
 ## The question for a borrowed machine
 
