@@ -8,3 +8,9 @@
   A pass lists the changes again if it finds a new protection, which would otherwise lock out a write that the listing had missed.
 - **Test.** `test_copy_completion.py`.
 - **Cost.** Up to three more calls to the manager for a new file.
+
+## Regression: a release's sealed copy failed in each run
+
+- **Found by** a tester (a model). Release 0.4.0 had sealed the copy without its `trusted.` attribute, which the new check required.
+- **Fix.** The first run records such attributes in `omitted_attributes`, and each run names them until an `unseal` lets it set them. An attribute that is added later still fails.
+- **Test.** `test_sealed_copy_of_a_release_may_lack_a_trusted_attribute`.

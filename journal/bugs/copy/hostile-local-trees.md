@@ -15,3 +15,10 @@ Found by a tester (a model), except the hard link and the forged manifest, which
 - **Rejected.** Manifests with mode 0600: other users could no longer verify or copy root's copy of a public file. `openat2`: it needs Linux 5.6, and the walk costs little beside an fsync.
 - **Cost.** One `openat` for each component of each path. Local paths need `/proc`.
 - **Tests.** `test_copy_hostile_trees.py`, `test_destination_that_refuses_modes`.
+
+## Regression: private manifests locked out a file's new readers
+
+- **Found by** a tester (a model). After a `chmod` or `chown` of a restored file, its new readers could not copy it.
+- **Cause.** The manifest keeps the readers of the time of the restore, and the source failed without it.
+- **Fix.** A cluster's file whose manifest the user may not read is a plain file, as every finished copy there is. That user cannot see that a copy was interrupted, which is a known issue.
+- **Test.** `test_new_reader_of_a_restored_tree_copies_it`.

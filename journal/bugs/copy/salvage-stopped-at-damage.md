@@ -11,3 +11,11 @@ Found by a tester (a model).
   Taking `EIO` from S3 for damage, since it is also the error of an outage.
 - **Cost.** Only damaged pieces and segments are read twice.
 - **Tests.** `test_copy_damage.py`.
+
+## Three more documents
+
+Found by a tester (a model). The tests are in `test_copy_recovery.py`.
+
+- **A damaged `replaced/state_KEY`** stopped `--undo-since --salvage`, which was a regression. The state is now named as damage, and the other changes are undone. Its time is unknown, so it counts for any time.
+- **A damaged record of an unassembled S3 copy** cost its whole segment, because only the record named the staged pieces. Recovery lists them, and takes the version with the most confirmed blocks. That reads each version of full length once.
+- **A damaged record of a sealed copy in a cluster** could not be repaired, because writing it counted as a change of the copy. A record with the manifest's digest no longer does.

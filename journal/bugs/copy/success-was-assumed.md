@@ -8,3 +8,11 @@
   A running follower probes four copies in each round. `verify` fails for a copy whose run had more to do.
 - **Test.** `test_copy_completion.py` and `test_copy_model.py`.
 - **Cost.** A second listing, with a `stat` and a read of the manifest for each file. A repeated run also reads the segment records.
+
+## Regression: a renamed file stayed unfinished
+
+- **Found by** a tester (a model). After "update the header, then rename", the follower, each later `copy` and `verify` failed.
+- **Cause.** A pass that replaces bytes leaves the copy unfinished, and only the next round confirmed it, by its name.
+- **Fix.** The same round runs a second pass on the open file. A file that is overwritten during both passes and then renamed is still a known issue.
+- **Test.** `test_follower_finishes_a_file_that_is_renamed_after_an_overwrite`.
+- **Cost.** One more pass in each round that replaces bytes.

@@ -7,3 +7,12 @@
   no order within it.
 - **Fix.** Each range has its own time, a truncate always leaves a marker, and the size is at least the copy's.
 - **Test.** The four `test_undo_*` in `tests/cluster/test_copy.py`, which failed without the fix.
+
+## After a hard link was deleted
+
+- **Found by** a tester (a model). In a cluster, the remaining name came back with its newest bytes, and exit status 0.
+- **Cause.** That name was copied anew, and the replaced bytes stayed with the deleted one.
+- **Fix.** A remaining link takes over the copy with `replaced/`, and the deleted name becomes a link to it.
+- **Rejected.** Giving the new copy the old history, which lacks the bytes that changed between the two.
+- **Test.** `test_history_follows_a_hard_link`.
+- **Cost.** A run that moves a copy reads the status of every copied file once. It no longer sends the file again.

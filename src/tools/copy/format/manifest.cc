@@ -54,6 +54,7 @@ void visit_fields(Manifest& value, auto visit) {
   visit("copy_identity", value.copy_identity);
   visit("copy_stamp", value.copy_stamp);
   visit("applied_attributes", value.applied_attributes);
+  visit("omitted_attributes", value.omitted_attributes);
   visit("upload_id", value.upload_id);
   visit("assembly_count", value.assembly_count);
   visit("assembled_digest", value.assembled_digest);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -34,6 +35,12 @@ struct Attributes {
 // See attribute_values.h.
 using AttributeNames = std::set<std::string>;
 
+// An S3 object that has a piece of an unassembled copy.
+struct StoredPiece {
+  ByteRange range;
+  std::optional<uint64_t> staged_digest;  // Absent for the object of an earlier assembly.
+};
+
 struct SegmentRecord {
   Contents contents;
   uint64_t end = 0;  // The file's size, cropped to the segment. 0: nothing was copied.
@@ -44,6 +51,8 @@ struct SegmentRecord {
   std::string copy_token;
   // For S3, by the offset of a piece: Manifest::assembly_count at its last upload.
   std::map<uint64_t, uint64_t> upload_generations;
+  // By offset. Only recover_record() sets it, and it is not stored.
+  std::map<uint64_t, StoredPiece> recovered_pieces;
 };
 
 struct Manifest {
@@ -78,6 +87,7 @@ struct Manifest {
   std::string copy_identity;          // Empty until the file or object exists.
   std::string copy_stamp;             // Of a state of the copy that no other program had changed.
   AttributeNames applied_attributes;  // Those that the copy itself was found to have.
+  AttributeNames omitted_attributes;  // Those that release 0.4.0 has sealed the copy without.
 
   std::string upload_id;  // Of the S3 multipart upload that receives the pieces directly.
   uint64_t assembly_count = 0;

@@ -1,6 +1,8 @@
 #include "tools/copy/s3/s3_copy.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "shared/common/arithmetic.h"
 #include "tools/copy/s3/s3_assembler.h"
@@ -59,6 +61,29 @@ class S3Copy : public CopyData {
     return RangeSet(range.intersect({0, is_assembled_ ? object_.content_length : 0}));
   }
 
+  Result<std::vector<StoredPiece>> list_stored_pieces(ByteRange range) override {
+    std::vector<StoredPiece> pieces;
+    if (is_assembled_) return pieces;
+    const auto names = bucket_.list_names(staging_prefix_);
+    SEAMFS_RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      const std::vector<std::string> fields = absl::StrSplit(name, '_');  // As make_staged_key().
+      uint64_t offset = 0;
+      uint32_t length = 0;
+      uint64_t digest = 0;
+      if (fields.size() == 3 && absl::SimpleAtoi(fields[0], &offset) &&
+          absl::SimpleAtoi(fields[1], &length) && absl::SimpleHexAtoi(fields[2], &digest) &&
+          offset >= range.begin && offset < range.end) {
+        pieces.push_back({{offset, offset + length}, digest});
+      }
+    }
+    for (const ByteRange unit :
+         list_units(RangeSet(ByteRange{0, object_.content_length}), kPieceBytes, range)) {
+      pieces.push_back({unit, std::nullopt});
+    }
+    return pieces;
+  }
+
   Status read(Piece& piece, const SegmentRecord& record) override {
     const ByteRange unit = get_unit_range(piece.range.begin, kPieceBytes);
     SEAMFS_CHECK(unit.contains(piece.range), "offset={}", piece.range.begin);
@@ -68,7 +93,9 @@ class S3Copy : public CopyData {
     std::string key = key_;
     std::string etag = object_.etag;
     if (entry.source == Source::kStagedObject) {
-      stored = unit.intersect({0, record.end});
+      const auto recovered = record.recovered_pieces.find(unit.begin);
+      stored = recovered != record.recovered_pieces.end() ? recovered->second.range
+                                                          : unit.intersect({0, record.end});
       key = make_staged_key(staging_prefix_, stored, entry.digest);
       etag.clear();
     }
@@ -151,6 +178,11 @@ class S3Copy : public CopyData {
 
   [[nodiscard]] AssemblyPlan::Entry locate_piece(ByteRange unit,
                                                  const SegmentRecord& record) const {
+    if (const auto piece = record.recovered_pieces.find(unit.begin);
+        piece != record.recovered_pieces.end()) {
+      const auto& digest = piece->second.staged_digest;
+      return {digest ? Source::kStagedObject : Source::kOldObject, digest.value_or(0)};
+    }
     if (!record.contents.written.overlaps(unit)) return {Source::kZeros};
     const auto generation = record.upload_generations.find(unit.begin);
     if (generation == record.upload_generations.end() ||

@@ -111,13 +111,22 @@ class ClusterStore : public Store {
     SEAMFS_RETURN_IF_ERROR(file);
     SEAMFS_RETURN_IF_ERROR((*file)->write(0, std::as_bytes(std::span(bytes))));
     SEAMFS_RETURN_IF_ERROR((*file)->sync());
+    return rename_entry(temporary_path, path);
+  }
+
+  Status rename_entry(const Path& path, const Path& new_path) override {
     const auto parent = find_inode(path.parent_path());
     SEAMFS_RETURN_IF_ERROR(parent);
+    const auto new_parent =
+        new_path.parent_path() == path.parent_path() ? parent : find_inode(new_path.parent_path());
+    SEAMFS_RETURN_IF_ERROR(new_parent);
+    SEAMFS_RETURN_IF_ERROR(check_access(*parent, W_OK));
+    SEAMFS_RETURN_IF_ERROR(check_access(*new_parent, W_OK));
     wire::NamespaceRequest::Rename request;
-    request.set_new_parent(parent->id());
-    request.set_new_name(path.filename().native());
+    request.set_new_parent(new_parent->id());
+    request.set_new_name(new_path.filename().native());
     return client_->call_for(get_own_process(), &Client::rename, parent->id(),
-                             temporary_path.filename().native(), std::move(request));
+                             path.filename().native(), std::move(request));
   }
 
   Status set_directory_access(const Path& path, const Access& access) override {

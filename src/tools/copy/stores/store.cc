@@ -38,6 +38,10 @@ Status Store::remove_hard_link(const Path& link_path) {
   return make_error(ENOTSUP, "{} cannot be a hard link", quote_bytes(get_location(link_path)));
 }
 
+Status Store::rename_entry(const Path& path, const Path& /*new_path*/) {
+  return make_error(ENOTSUP, "{} is not in a cluster", quote_bytes(get_location(path)));
+}
+
 // A mount does not name its cluster, and other clusters have the same inode numbers. So this also
 // compares the change times, which may advance between the queries.
 bool is_same_cluster_directory(const Location& first, const Location& second) {

@@ -90,6 +90,8 @@ class CopyData {
   virtual Result<std::optional<uint64_t>> get_size() = 0;
   // Lists the units in `range` that may have bytes which no record describes.
   virtual Result<RangeSet> list_data(ByteRange range, uint64_t unit) = 0;
+  // Lists the versions of the pieces in `range` that read() finds only through a record.
+  virtual Result<std::vector<StoredPiece>> list_stored_pieces(ByteRange /*range*/) { return {}; }
   // As SourceFile::list_changes(). The token of another file counts as empty.
   virtual Result<ChangeList> list_changes(ByteRange /*range*/, const std::string& /*token*/,
                                           uint64_t /*unit*/) {
@@ -175,10 +177,11 @@ class Store {
   // Creates a symbolic link or a special file, and replaces an existing one of its type. Fails with
   // ENOTSUP if only a manifest can hold that special file.
   virtual Status create_node(const Path& path, const Attributes& attributes) = 0;
-  // These three are for a cluster.
+  // These four are for a cluster.
   virtual Status set_extended_attributes(const Path& path, const Attributes& attributes);
   virtual Status create_hard_link(const Path& path, const Path& link_path);
   virtual Status remove_hard_link(const Path& link_path);
+  virtual Status rename_entry(const Path& path, const Path& new_path);
   // Sets all that the store supports, except the size. Only root sets the owner. Fails with ESTALE
   // unless `identity` is empty or that of the regular file at `path`.
   virtual Status set_attributes(const Path& path, const Attributes& attributes,

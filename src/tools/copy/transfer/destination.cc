@@ -107,6 +107,7 @@ Result<bool> Destination::check_ownership(SourceFile& source, const std::string&
   auto is_other_file = check_identity(source, origin, replacement);
   SEAMFS_RETURN_IF_ERROR(is_other_file);
   manifest_.origin = origin;
+  record_omitted_attributes(attributes);
   is_uncertain_ = manifest_.state == State::kUpdating;
   if (!context_.options.repairs_destination) {
     if (*status) SEAMFS_RETURN_IF_ERROR(check_unchanged(**status, source));
@@ -123,16 +124,23 @@ Result<bool> Destination::check_ownership(SourceFile& source, const std::string&
   }
   is_uncertain_ = true;
   manifest_.has_saved_state = false;
-  manifest_.token.clear();
-  ++manifest_.epoch;
+  invalidate_tokens();
   return is_other_file;
 }
 
 Result<bool> Destination::check_identity(SourceFile& source, const std::string& origin,
                                          Replacement replacement) {
   const std::string identity = source.get_identity();
-  if (identity == manifest_.source_identity) return false;
   if (origin != manifest_.origin) {
+    if (identity == manifest_.source_identity) {
+      if (is_unique_identity(identity)) return false;
+      const auto is_moved = is_continuation(source, directory_, manifest_, context_);
+      SEAMFS_RETURN_IF_ERROR(is_moved);
+      if (*is_moved) {
+        invalidate_tokens();
+        return false;
+      }
+    }
     return make_error(EEXIST, "refusing to overwrite {}, which is a copy of {}", file_.quote(),
                       quote_bytes(manifest_.origin));
   }
@@ -157,6 +165,30 @@ Result<bool> Destination::check_identity(SourceFile& source, const std::string& 
                     "copy, delete it together with {}{}",
                     file_.quote(), directory_.get_location().quote(),
                     is_protected ? "" : ". --allow-replacement keeps it for --undo-since");
+}
+
+// Release 0.4.0 copied only "user." attributes, and stored no applied_attributes.
+void Destination::record_omitted_attributes(const Attributes& attributes) {
+  if (!stored_attributes_.is_sealed) {
+    manifest_.omitted_attributes.clear();
+  } else if (manifest_.applied_attributes.empty() && manifest_.state != State::kUpdating) {
+    for (const auto& [name, value] : attributes.extended_attributes) {
+      if (is_copied_attribute(name) || stored_attributes_.extended_attributes.contains(name))
+        continue;
+      manifest_.omitted_attributes.insert(name);
+    }
+  }
+  for (const std::string& name : manifest_.omitted_attributes) {
+    fmt::print(stderr,
+               "seamfs: {} was sealed without the extended attribute {}; see `seamfs unseal`\n",
+               file_.quote(), quote_bytes(name));
+  }
+}
+
+AttributeNames Destination::list_required_attributes(const Attributes& attributes) const {
+  AttributeNames names = list_settable_attributes(attributes);
+  for (const std::string& name : manifest_.omitted_attributes) names.erase(name);
+  return names;
 }
 
 // The identity changes only once the old file's bytes are kept and removed.
@@ -307,6 +339,10 @@ Status Destination::check_size_limit(uint64_t size) const {
 void Destination::set_source_identity(const std::string& identity) {
   if (identity == manifest_.source_identity) return;
   manifest_.source_identity = identity;
+  invalidate_tokens();
+}
+
+void Destination::invalidate_tokens() {
   manifest_.token.clear();
   ++manifest_.epoch;
 }
@@ -521,7 +557,7 @@ Status Destination::check_sealed_attributes(const Attributes& attributes) const 
   Attributes expected = attributes;
   expected.is_protected = expected.is_write_once = false;  // A sealed file can get these.
   Status status =
-      check_attributes(stored_attributes_, expected, list_settable_attributes(expected));
+      check_attributes(stored_attributes_, expected, list_required_attributes(expected));
   for (const std::string& name : list_user_attributes(manifest_.attributes)) {
     if (attributes.extended_attributes.contains(name)) continue;
     status = make_error(EBADMSG, "its source has no extended attribute {}", quote_bytes(name));
@@ -556,7 +592,7 @@ Status Destination::apply_interim_attributes() {
 Status Destination::check_stored_attributes() const {
   if (!file_.store->is_cluster()) return {};
   const Status status = check_attributes(stored_attributes_, manifest_.attributes,
-                                         list_settable_attributes(manifest_.attributes));
+                                         list_required_attributes(manifest_.attributes));
   if (status) return {};
   return make_error(EPERM, "cannot give {} its attributes: {}{}", file_.quote(),
                     status.error().message,

@@ -74,6 +74,8 @@ class Destination {
 
  private:
   Status take_lock();
+  // Makes the next pass compare the checksums of all segments.
+  void invalidate_tokens();
   // Fails if another file has taken the name of the open one.
   Status set_attributes(const Attributes& attributes);
   // Returns true if the copy is that of another file, which `source` is to replace.
@@ -83,6 +85,9 @@ class Destination {
                               Replacement replacement);
   Status check_unchanged(const EntryStatus& status, SourceFile& source);
   Status replace_file(const std::string& source_identity, const Attributes& attributes);
+  // Records those of the source's `attributes` that an earlier release has sealed the copy without.
+  void record_omitted_attributes(const Attributes& attributes);
+  [[nodiscard]] AttributeNames list_required_attributes(const Attributes& attributes) const;
   // Fails if the copy is sealed, and so cannot get `attributes`.
   [[nodiscard]] Status check_sealed_attributes(const Attributes& attributes) const;
   // Gives a saved copy the attributes that do not hinder further passes.

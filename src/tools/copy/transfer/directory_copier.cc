@@ -5,6 +5,7 @@
 #include "shared/common/escape.h"
 #include "tools/copy/format/attribute_values.h"
 #include "tools/copy/stores/manifest_directory.h"
+#include "tools/copy/transfer/identity.h"
 
 namespace seamfs::copy {
 namespace {
@@ -47,9 +48,21 @@ bool is_equal_except_time(Attributes first, const Attributes& second) {
   return first == second;
 }
 
+// True if the manifest that a restore has left in `directory` names the same source as `copy`.
+bool is_restored_directory(const Location& directory, const DirectoryListing& listing,
+                           const DirectoryManifest& copy) {
+  if (!directory.store->is_cluster() || copy.source_identity.empty()) return false;
+  const auto manifest = load_directory_manifest(directory).value_or(std::nullopt);
+  if (!manifest || manifest->source_identity != copy.source_identity) return false;
+  // A directory that had entries before the restore has kept its own attributes.
+  return manifest->copy_identity == listing.identity ||
+         is_equal_except_time(listing.attributes, copy.attributes);
+}
+
 }  // namespace
 
-Result<DirectoryRelation> check_directory_identity(const DirectoryListing& source,
+Result<DirectoryRelation> check_directory_identity(const Location& source_location,
+                                                   const DirectoryListing& source,
                                                    const Location& destination, bool may_be_shared,
                                                    const CopyOptions& options) {
   const auto loaded = load_directory_manifest(destination);
@@ -57,8 +70,10 @@ Result<DirectoryRelation> check_directory_identity(const DirectoryListing& sourc
     return DirectoryRelation::kSame;  // prepare_directory() reports the error.
   const DirectoryManifest& manifest = **loaded;
   const bool are_known = !source.identity.empty() && !manifest.source_identity.empty();
-  if (manifest.origin.empty() || (are_known ? source.identity == manifest.source_identity
-                                            : source.origin == manifest.origin)) {
+  const bool has_same_origin = source.origin == manifest.origin;
+  const bool has_same_identity = source.identity == manifest.source_identity &&
+                                 (has_same_origin || is_unique_identity(source.identity));
+  if (manifest.origin.empty() || (are_known ? has_same_identity : has_same_origin)) {
     return DirectoryRelation::kSame;
   }
   // Names that differ only in their case are one directory on exFAT.
@@ -68,6 +83,8 @@ Result<DirectoryRelation> check_directory_identity(const DirectoryListing& sourc
   }
   if (options.allows_replacement && !manifest.attributes.is_protected)
     return DirectoryRelation::kSame;
+  if (is_restored_directory(source_location, source, manifest))
+    return DirectoryRelation::kContinuation;
   if (is_equal_except_time(source.attributes, manifest.attributes)) {
     const bool has_all_names = std::ranges::all_of(
         manifest.entries, [&](const auto& entry) { return source.entries.contains(entry.first); });

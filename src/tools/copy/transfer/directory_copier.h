@@ -14,10 +14,11 @@ bool has_other_type(const DirectoryManifest& manifest, const std::string& name,
 // `may_be_shared` by sources with different names.
 enum class DirectoryRelation {
   kSame,          // Or there is no copy yet, or it may be replaced.
-  kContinuation,  // It has the attributes and all the names of the copy.
+  kContinuation,  // It was restored from the copy, or has its attributes and all its names.
   kOther,         // It only adds entries.
 };
-Result<DirectoryRelation> check_directory_identity(const DirectoryListing& source,
+Result<DirectoryRelation> check_directory_identity(const Location& source_location,
+                                                   const DirectoryListing& source,
                                                    const Location& destination, bool may_be_shared,
                                                    const CopyOptions& options);
 

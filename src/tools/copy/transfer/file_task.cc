@@ -119,7 +119,11 @@ Status follow_file(FileTask& task, Context& context) {
     }
   }
   if (!state.destination) SEAMFS_RETURN_IF_ERROR(open_destination(task, **source, context));
-  const auto is_current = run_copy_pass(**source, *state.destination, context);
+  auto is_current = run_copy_pass(**source, *state.destination, context);
+  // The source may have lost its name by the next round, so its open file confirms the copy now.
+  if (is_current == false && state.destination->get_manifest().is_unfinished) {
+    is_current = run_copy_pass(**source, *state.destination, context);
+  }
   SEAMFS_RETURN_IF_ERROR(is_current);
   const auto is_complete = *is_current ? finish_copy(task, context) : false;
   SEAMFS_RETURN_IF_ERROR(is_complete);

@@ -32,7 +32,8 @@ struct FileTask : PlannedFile {
   std::vector<Location> refused_links;  // Of `new_links`. They become separate copies.
 };
 
-// Runs one pass if the file has changed, and completes the copy once it does not.
+// Runs a pass if the file has changed, and a second one if the first leaves the copy unfinished.
+// Completes the copy once the file does not change.
 Status follow_file(FileTask& task, Context& context);
 // Runs passes until the copy is complete. Fails with EAGAIN if the file keeps changing. A follower
 // may leave a copy as it does between its rounds, unless the file is sealed or being overwritten.

@@ -3,6 +3,8 @@
 #include "tools/copy/stores/manifest_directory.h"
 #include "tools/copy/transfer/identity.h"
 #include "tools/copy/transfer/parallel.h"
+#include "tools/copy/transfer/replaced_bytes.h"
+#include "tools/copy/transfer/retained_entries.h"
 
 namespace seamfs::copy {
 namespace {
@@ -17,6 +19,10 @@ bool is_link_manifest(const Manifest& manifest) { return !manifest.attributes.li
 
 std::string make_link_target(const Location& file, const Location& link) {
   return file.path.lexically_relative(link.path.parent_path());
+}
+
+Path resolve_link_target(const Location& link, const Manifest& manifest) {
+  return (link.path.parent_path() / manifest.attributes.link_target).lexically_normal();
 }
 
 // The copy of a name that its source has deleted keeps its link_group with older contents.
@@ -86,7 +92,7 @@ Status save_link_manifest(const Location& file, const Manifest& manifest, const 
   return ManifestDirectory(link).save_manifest(link_manifest);
 }
 
-// Makes the first of `links` the copy, in place of `file`.
+// Makes the first of `links` the copy in place of `file`, and the others links to it.
 Status move_copy(const Location& file, const Manifest& manifest,
                  const std::vector<Location>& links) {
   const ManifestDirectory old_directory(file);
@@ -98,16 +104,103 @@ Status move_copy(const Location& file, const Manifest& manifest,
     SEAMFS_RETURN_IF_ERROR(record);
     SEAMFS_RETURN_IF_ERROR(new_directory.save_record(segment.begin, *record));
   }
+  SEAMFS_RETURN_IF_ERROR(move_replaced_bytes(file, links.front()));
   SEAMFS_RETURN_IF_ERROR(new_directory.save_manifest(manifest));
   for (const Location& link : std::span(links).subspan(1)) {
     SEAMFS_RETURN_IF_ERROR(save_link_manifest(links.front(), manifest, link));
   }
-  return file.store->remove_hard_link(file.path);
+  return {};
 }
+
+// Returns get_file_identity() of `source`, or an empty string if that is missing.
+Result<std::string> find_file_identity(const Location& source) {
+  if (!source.store->is_cluster()) {
+    const auto manifest = ManifestDirectory(source).load_manifest();
+    if (!manifest && !is_unusable_document(manifest.error()))
+      return std::unexpected(manifest.error());
+    if (manifest && *manifest) return get_file_identity((*manifest)->source_identity);
+  }
+  const auto status = source.store->get_status(source.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  return *status ? get_file_identity((*status)->identity) : "";
+}
+
+// Moves a copy whose file has lost that name to one of its links, with the replaced bytes. The old
+// name becomes a link.
+class CopyMover {
+ public:
+  CopyMover(std::vector<Name>& names, const Location& root, const CopyOptions& options)
+      : root_(root), options_(options) {
+    for (Name& name : names) names_[name.file->destination.path] = &name;
+  }
+
+  Status move_to_link(Name& link) {
+    const PlannedFile& file = *link.file;
+    const auto owner = names_.find(resolve_link_target(file.destination, *link.link_manifest));
+    const Name* old_name = owner == names_.end() ? nullptr : owner->second;
+    if (old_name != nullptr && !link.key.empty() && old_name->key == link.key) return {};
+    const auto copy = resolve_link_copy(file.destination);
+    auto loaded = copy ? ManifestDirectory(*copy).load_manifest() : std::unexpected(copy.error());
+    // plan_name() replaces a link without a usable copy.
+    if (!loaded)
+      return is_unusable_document(loaded.error()) ? Status{} : std::unexpected(loaded.error());
+    if (!*loaded || is_link_manifest(**loaded) || (*loaded)->attributes.is_sealed) return {};
+    Manifest& manifest = **loaded;
+    const auto identity = find_file_identity(file.source);
+    const auto old_name_identity =
+        old_name != nullptr ? find_file_identity(old_name->file->source) : "";
+    SEAMFS_RETURN_IF_ERROR(identity);
+    SEAMFS_RETURN_IF_ERROR(old_name_identity);
+    if (*identity != get_file_identity(manifest.source_identity) ||
+        *identity == *old_name_identity) {
+      return {};
+    }
+    SEAMFS_RETURN_IF_ERROR(index_copies());
+    const std::set<Path>& paths = paths_by_identity_[manifest.copy_identity];
+    if (!paths.contains(copy->path)) return {};  // It lies outside of this run's tree.
+    std::vector<Location> links{file.destination};
+    for (const Path& path : paths) {
+      if (path != file.destination.path) links.push_back({root_.store, path});
+    }
+    manifest.origin = file.source.store->get_origin(file.source.path);
+    SEAMFS_RETURN_IF_ERROR(move_copy(*copy, manifest, links));
+    for (const Location& location : links) {
+      if (const auto entry = names_.find(location.path); entry != names_.end()) {
+        entry->second->file->has_copy = false;
+        entry->second->link_manifest.reset();
+        SEAMFS_RETURN_IF_ERROR(inspect_name(*entry->second, options_));
+      }
+    }
+    return {};
+  }
+
+ private:
+  // The index includes the names that the source has deleted.
+  Status index_copies() {
+    if (!paths_by_identity_.empty()) return {};
+    const auto files = list_copied_files(root_);
+    SEAMFS_RETURN_IF_ERROR(files);
+    std::map<std::string, std::set<Path>> paths;
+    for (const Location& file : *files) {
+      const auto status = file.store->get_status(file.path);
+      SEAMFS_RETURN_IF_ERROR(status);
+      if (*status && !(*status)->attributes.link_group.empty())
+        paths[(*status)->identity].insert(file.path);
+    }
+    paths_by_identity_ = std::move(paths);
+    return {};
+  }
+
+  Location root_;
+  const CopyOptions& options_;
+  std::map<Path, Name*> names_;  // By destination.
+  std::map<std::string, std::set<Path>> paths_by_identity_;
+};
 
 }  // namespace
 
-void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context) {
+void plan_hard_links(const std::vector<PlannedFile*>& files, const Location& root,
+                     Context& context) {
   std::vector<Name> names(files.size());
   std::ignore = run_in_parallel(files.size(), context.options.job_count, [&](size_t index) {
     names[index].file = files[index];
@@ -115,6 +208,16 @@ void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context) {
     if (!inspect_name(names[index], context.options)) names[index].key.clear();
     return Status{};
   });
+  if (context.options.shard_count == 0) {
+    CopyMover mover(names, root, context.options);
+    for (Name& name : names) {
+      if (!name.link_manifest || name.file->destination.path == root.path) continue;
+      if (const Status status = mover.move_to_link(name); !status) {
+        name.file->needs_copy = std::unexpected(status.error());
+      }
+    }
+  }
+  std::erase_if(names, [](const Name& name) { return !name.file->needs_copy.has_value(); });
   std::ranges::stable_partition(names, [](const Name& name) { return name.file->has_copy; });
   std::map<std::string, PlannedFile*> originals;  // By key.
   for (const Name& name : names) {
@@ -127,6 +230,7 @@ void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context) {
 
 // As for a copy, the manifest precedes the name.
 Status create_link_copy(const Location& file, const Manifest& manifest, const Location& link) {
+  SEAMFS_RETURN_IF_ERROR(archive_replaced_bytes(link));
   SEAMFS_RETURN_IF_ERROR(save_link_manifest(file, manifest, link));
   return file.store->create_hard_link(file.path, link.path);
 }
@@ -153,6 +257,7 @@ Result<bool> hand_over_copy(const Location& file, const Manifest& manifest,
   }
   if (links.empty()) return has_equal_copy;
   SEAMFS_RETURN_IF_ERROR(move_copy(file, manifest, links));
+  SEAMFS_RETURN_IF_ERROR(file.store->remove_hard_link(file.path));
   return true;
 }
 
@@ -161,9 +266,7 @@ Result<Location> resolve_link_copy(const Location& file) {
   const auto manifest = ManifestDirectory(file).load_manifest();
   SEAMFS_RETURN_IF_ERROR(manifest);
   if (!*manifest || !is_link_manifest(**manifest)) return file;
-  Location original{
-      file.store,
-      (file.path.parent_path() / (*manifest)->attributes.link_target).lexically_normal()};
+  Location original{file.store, resolve_link_target(file, **manifest)};
   const auto status = file.store->get_status(file.path);
   const auto original_status = file.store->get_status(original.path);
   SEAMFS_RETURN_IF_ERROR(status);

@@ -21,7 +21,9 @@ struct PlannedFile {
 };
 
 // Decides which of `files` become links in a cluster, and removes the links that are outdated.
-void plan_hard_links(const std::vector<PlannedFile*>& files, Context& context);
+// `root` is the destination of the run.
+void plan_hard_links(const std::vector<PlannedFile*>& files, const Location& root,
+                     Context& context);
 // `manifest` is that of `file`, which is not sealed yet.
 Status create_link_copy(const Location& file, const Manifest& manifest, const Location& link);
 // `file`, which has `manifest`, is to become the copy of another source. Returns true if one of

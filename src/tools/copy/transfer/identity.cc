@@ -74,6 +74,10 @@ std::string get_file_identity(std::string_view source_identity) {
   return std::string(text);
 }
 
+bool is_unique_identity(std::string_view source_identity) {
+  return !get_file_identity(source_identity).ends_with("-0");
+}
+
 Result<bool> is_continuation(SourceFile& source, const ManifestDirectory& directory,
                              const Manifest& manifest, Context& context) {
   const auto status = source.get_status();

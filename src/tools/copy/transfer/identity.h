@@ -9,6 +9,8 @@ namespace seamfs::copy {
 // Returns the part of a SourceFile::get_identity() that is equal for a file, for its copies, and
 // for their salvaged and undone states. The versions of an S3 object count as one file.
 std::string get_file_identity(std::string_view source_identity);
+// False for an inode number without a birth time, which another file system can have too.
+bool is_unique_identity(std::string_view source_identity);
 
 // True if `source`, which is another file than `manifest` names, has every byte, protection and
 // extended attribute of the copy, and no other bytes if that is sealed. A restored file has.

@@ -47,6 +47,32 @@ void add_confirmed_block(const Piece& piece, ByteRange block, const RecordRemain
   }
 }
 
+void add_confirmed_blocks(const Piece& piece, const RecordRemains& remains, Contents& confirmed) {
+  for (const ByteRange block : list_units(piece.written, kBlockBytes, piece.range)) {
+    add_confirmed_block(piece, block, remains, confirmed);
+  }
+}
+
+// Adds the one of `versions` for `piece` that has the most confirmed blocks to `record`.
+Status select_stored_piece(const std::vector<StoredPiece>& versions, const RecordRemains& remains,
+                           CopyData& data, Piece& piece, SegmentRecord& record) {
+  const uint64_t offset = piece.range.begin;
+  std::optional<size_t> max_block_count;
+  for (const StoredPiece& version : versions) {
+    // A follower has staged a shorter version in each round of the piece's growth.
+    const bool is_outgrown = version.staged_digest && version.range.end < piece.range.end;
+    if (version.range.begin != offset || is_outgrown) continue;
+    SEAMFS_RETURN_IF_ERROR(
+        data.read_available_blocks(piece, {.recovered_pieces = {{offset, version}}}));
+    Contents confirmed;
+    add_confirmed_blocks(piece, remains, confirmed);
+    if (max_block_count >= confirmed.checksums.size()) continue;
+    max_block_count = confirmed.checksums.size();
+    record.recovered_pieces[offset] = version;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<SegmentRecord> recover_record(const ManifestDirectory& directory, const Manifest& manifest,
@@ -58,16 +84,19 @@ Result<SegmentRecord> recover_record(const ManifestDirectory& directory, const M
   auto ranges = data.list_data(segment, kPieceBytes);
   SEAMFS_RETURN_IF_ERROR(ranges);
   insert_ranges(remains.written, *ranges);
+  const auto versions = data.list_stored_pieces(segment);
+  SEAMFS_RETURN_IF_ERROR(versions);
+  for (const StoredPiece& version : *versions) ranges->insert(version.range);
 
-  Contents confirmed;
+  SegmentRecord record{.end = segment.end};
+  Contents& confirmed = record.contents;
   std::array<Contents, 2> candidates;  // With the stored holes, and with those of `remains`.
   const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kPieceBytes);
   for (const ByteRange range : list_units(*ranges, kPieceBytes, segment)) {
     Piece piece{range, buffer.get()};
-    SEAMFS_RETURN_IF_ERROR(data.read_available_blocks(piece, {}));
-    for (const ByteRange block : list_units(piece.written, kBlockBytes, range)) {
-      add_confirmed_block(piece, block, remains, confirmed);
-    }
+    SEAMFS_RETURN_IF_ERROR(select_stored_piece(*versions, remains, data, piece, record));
+    SEAMFS_RETURN_IF_ERROR(data.read_available_blocks(piece, record));
+    add_confirmed_blocks(piece, remains, confirmed);
     candidates[0].replace(range, Contents::from_piece(piece));
     piece.written = Contents{.written = remains.written}.crop(range).written;
     candidates[1].replace(range, Contents::from_piece(piece));
@@ -78,7 +107,7 @@ Result<SegmentRecord> recover_record(const ManifestDirectory& directory, const M
       if (contents.compute_digest() == digest->second) confirmed = std::move(contents);
     }
   }
-  return SegmentRecord{.contents = std::move(confirmed), .end = segment.end};
+  return record;
 }
 
 }  // namespace seamfs::copy

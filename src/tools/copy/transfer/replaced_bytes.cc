@@ -35,11 +35,12 @@ struct ReplacedRange {
   Location location;
 };
 
-// One of the two is set.
+// One of `bytes`, `state` and `damage` is set.
 struct Change {
   absl::Time time;
   std::optional<ReplacedRange> bytes;
   std::optional<EarlierState> state;
+  std::optional<std::string> damage;  // Describes a damaged state, whose time is unknown.
 };
 
 std::optional<Change> parse_range_name(const Location& pass, uint64_t file_size,
@@ -58,12 +59,22 @@ std::optional<Change> parse_range_name(const Location& pass, uint64_t file_size,
       time, ReplacedRange{{offset, offset + length}, checksum, file_size, pass.get_child(name)}};
 }
 
+// Returns nothing if the file is missing or unreadable. From S3, EIO means an outage.
+Result<std::optional<std::string>> read_kept_file(const Location& location) {
+  auto text = location.store->read_file(location.path);
+  if (!text && location.store->is_file_system() && is_damage_error(text.error()))
+    return std::nullopt;
+  return text;
+}
+
 Result<Change> load_state(const Location& location) {
-  const auto text = location.store->read_file(location.path);
+  const auto text = read_kept_file(location);
   SEAMFS_RETURN_IF_ERROR(text);
   auto state = parse_document<EarlierState>(text->value_or(""));
   if (!state) {
-    return make_error(EBADMSG, "{} is damaged: {}", location.quote(), state.error().message);
+    return Change{
+        .time = absl::InfiniteFuture(),
+        .damage = fmt::format("{} is damaged: {}", location.quote(), state.error().message)};
   }
   return Change{.time = absl::FromUnixNanos(state->time_ns), .state = std::move(*state)};
 }
@@ -80,7 +91,7 @@ Result<std::vector<Change>> list_kept_changes(const Location& file, absl::Time t
     if (root_name.starts_with(kStatePrefix) && root_name.size() == format_state_name(0).size()) {
       auto change = load_state(entry);
       SEAMFS_RETURN_IF_ERROR(change);
-      if (change->state->is_other_file) {
+      if (change->state && change->state->is_other_file) {
         time = std::max(time, change->time);
       } else {
         changes.push_back(std::move(*change));
@@ -114,6 +125,19 @@ class UndoneFile : public SourceFile {
         range_indexes_.emplace(get_unit_range(change.bytes->range.begin, kPieceBytes).begin, index);
       }
     }
+  }
+
+  // Fails if a state is damaged, unless the command salvages.
+  Status report_damaged_states() {
+    for (const Change& change : changes_) {
+      if (!change.damage) continue;
+      if (!context_.options.salvages_source) {
+        return make_error(EBADMSG, "{}. --salvage undoes the other changes", *change.damage);
+      }
+      report_damage(*change.damage + "; the size, the holes and the attributes may be later ones",
+                    {});
+    }
+    return {};
   }
 
   [[nodiscard]] std::string get_identity() const override {
@@ -159,9 +183,9 @@ class UndoneFile : public SourceFile {
   [[nodiscard]] std::optional<RangeSet> list_damage() const override {
     auto damage = base_->list_damage();
     const std::lock_guard lock(mutex_);
-    if (missing_ranges_.empty()) return damage;
+    if (!missing_ranges_) return damage;
     if (!damage) damage.emplace();
-    insert_ranges(missing_ranges_, *damage);
+    insert_ranges(*missing_ranges_, *damage);
     return damage;
   }
 
@@ -220,7 +244,7 @@ class UndoneFile : public SourceFile {
   Status restore_bytes(const ReplacedRange& replaced, Piece& piece) {
     const ByteRange part = replaced.range.intersect(piece.range);
     if (part.empty()) return {};
-    const auto bytes = replaced.location.store->read_file(replaced.location.path);
+    const auto bytes = read_kept_file(replaced.location);
     SEAMFS_RETURN_IF_ERROR(bytes);
     if (!*bytes || (*bytes)->size() != replaced.range.size() ||
         compute_checksum(**bytes) != replaced.checksum) {
@@ -240,12 +264,19 @@ class UndoneFile : public SourceFile {
     if (!context_.options.salvages_source) {
       return make_error(EBADMSG, "{}. --salvage leaves a hole there", text);
     }
+    report_damage(text, range);
+    return {};
+  }
+
+  void report_damage(const std::string& text, ByteRange range) {
     fmt::print(stderr, "seamfs: {}: {}\n", file_.quote(), escape_message(text));
     const bool is_counted = base_->list_damage().has_value();
     const std::lock_guard lock(mutex_);
-    if (!is_counted && missing_ranges_.empty()) ++context_.progress.salvaged_file_count;
-    missing_ranges_.insert(range);
-    return {};
+    if (!missing_ranges_) {
+      missing_ranges_.emplace();
+      if (!is_counted) ++context_.progress.salvaged_file_count;
+    }
+    missing_ranges_->insert(range);
   }
 
   std::unique_ptr<SourceFile> base_;
@@ -256,7 +287,7 @@ class UndoneFile : public SourceFile {
   std::vector<size_t> truncate_indexes_;
   RangeSet expected_ranges_;  // Those that the states show to have been written.
   mutable std::mutex mutex_;
-  RangeSet missing_ranges_;
+  std::optional<RangeSet> missing_ranges_;  // Set once damage was reported.
 };
 
 }  // namespace
@@ -304,6 +335,23 @@ Status disown_replaced_bytes(const Location& file) {
   return save_earlier_state(file, compute_checksum(format_current_time()), {.is_other_file = true});
 }
 
+Status archive_replaced_bytes(const Location& file) {
+  const Location root = get_root(file);
+  const auto status = root.store->get_status(root.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!*status) return {};
+  return root.store->rename_entry(root.path, Path(root.path).concat("_" + format_current_time()));
+}
+
+Status move_replaced_bytes(const Location& file, const Location& link) {
+  const Location root = get_root(file);
+  const auto status = root.store->get_status(root.path);
+  SEAMFS_RETURN_IF_ERROR(status);
+  if (!*status) return {};
+  SEAMFS_RETURN_IF_ERROR(archive_replaced_bytes(link));
+  return root.store->rename_entry(root.path, get_root(link).path);
+}
+
 std::unique_ptr<SourceFile> undo_growth(std::unique_ptr<SourceFile> source, const Location& file,
                                         const Attributes& attributes, Context& context) {
   const EarlierState state{.attributes = attributes, .removed_offset = attributes.size};
@@ -316,7 +364,9 @@ Result<std::unique_ptr<SourceFile>> undo_replacements(std::unique_ptr<SourceFile
   auto changes = list_kept_changes(file, *context.options.undo_time);
   SEAMFS_RETURN_IF_ERROR(changes);
   if (changes->empty()) return source;
-  return std::make_unique<UndoneFile>(std::move(source), file, std::move(*changes), context);
+  auto undone = std::make_unique<UndoneFile>(std::move(source), file, std::move(*changes), context);
+  SEAMFS_RETURN_IF_ERROR(undone->report_damaged_states());
+  return undone;
 }
 
 }  // namespace seamfs::copy

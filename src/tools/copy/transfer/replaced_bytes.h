@@ -28,6 +28,10 @@ class ReplacedBytesWriter {
 Status save_earlier_state(const Location& file, uint64_t key, EarlierState state);
 // Excludes all that was kept so far from undo_replacements(), before another file gets the name.
 Status disown_replaced_bytes(const Location& file);
+// These two are for a cluster. The first renames all that was kept for `file` to replaced_TIME.
+Status archive_replaced_bytes(const Location& file);
+// Gives all that was kept for `file` to `link`, which takes over its copy. Can be repeated.
+Status move_replaced_bytes(const Location& file, const Location& link);
 
 // Returns `source`, the copy at `file`, up to the size in `attributes`, and with those.
 std::unique_ptr<SourceFile> undo_growth(std::unique_ptr<SourceFile> source, const Location& file,

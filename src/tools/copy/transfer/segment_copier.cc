@@ -62,7 +62,14 @@ Result<Contents> SegmentCopier::run() {
     SEAMFS_RETURN_IF_ERROR(run_in_parallel(
         tasks->size(), job_count, [&](size_t index) { return read_back((*tasks)[index].range); }));
   }
-  if (record_.contents != old_record_.contents) SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+  // A record that gets the manifest's digest back changes no state, so a sealed copy permits it.
+  const auto& digests = destination_.get_manifest().segment_digests;
+  const auto digest = digests.find(segment_.begin);
+  const bool is_repaired = context_.options.repairs_destination && digest != digests.end() &&
+                           digest->second == record_.contents.compute_digest();
+  if (record_.contents != old_record_.contents && !is_repaired) {
+    SEAMFS_RETURN_IF_ERROR(destination_.begin_update());
+  }
   // The next run reads a damaged segment again, and so reports the damage or finds it gone.
   if (source_.list_damage().value_or(RangeSet()).overlaps(segment_)) {
     record_.token.insert(0, kDamagedTokenPrefix);

@@ -200,7 +200,13 @@ Result<std::optional<Manifest>> load_source_manifest(const Location& file, bool 
                                                      const CopyOptions& options) {
   const ManifestDirectory directory(file);
   auto manifest = directory.load_manifest();
-  if (!options.salvages_source) return manifest;
+  if (!options.salvages_source) {
+    // Each run gives the manifest the file's readers, so a chmod or chown has followed the last
+    // one.
+    if (!manifest && manifest.error().code == EACCES && file.store->is_cluster())
+      return std::nullopt;
+    return manifest;
+  }
   if (!manifest && is_unusable_document(manifest.error())) {
     fmt::print(stderr, "seamfs: {}\n", escape_message(manifest.error().message));
     return directory.rebuild_manifest();

@@ -101,6 +101,8 @@ Status check_reserved_name(const Location& directory, const DirectoryListing& li
   if (!*status) return {};
   if (S_ISDIR((*status)->attributes.mode)) {
     const auto names = root.store->list_directory(root.path);
+    // The manifests of a restored directory keep the readers that it had at the restore.
+    if (!names && names.error().code == EACCES && root.store->is_cluster()) return {};
     SEAMFS_RETURN_IF_ERROR(names);
     if (std::ranges::all_of(*names, is_manifest_entry)) return {};
   }

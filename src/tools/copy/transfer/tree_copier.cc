@@ -304,8 +304,9 @@ Status TreeCopier::add_directory(const Location& source, const Location& destina
         attributes.has_contents() ? Attributes{attributes.mode & S_IFMT} : attributes;
   }
   if (std::exchange(copied_directories_[source.path], outline) != outline) {
-    const auto relation = check_directory_identity(
-        *listing, destination, /*may_be_shared=*/source.path == source_.path, context_.options);
+    const auto relation =
+        check_directory_identity(source, *listing, destination,
+                                 /*may_be_shared=*/source.path == source_.path, context_.options);
     SEAMFS_RETURN_IF_ERROR(relation);
     // A successful round has shown that the files of those names continue their copies too.
     const bool records_identity =
@@ -351,7 +352,7 @@ void TreeCopier::plan_links() {
   std::vector<PlannedFile*> files;
   files.reserve(files_.size());
   for (FileTask& task : files_) files.push_back(&task);
-  plan_hard_links(files, context_);
+  plan_hard_links(files, destination_, context_);
   for (const FileTask& task : files_) {
     if (!task.needs_copy) {
       context_.progress.report_failure(task.source.quote(), task.needs_copy.error());
