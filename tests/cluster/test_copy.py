@@ -763,7 +763,7 @@ def test_changes_of_attributes_are_copied_and_verified(source, restored):
     expect_failure("is missing", "verify", restored.location, exit_status=2)
 
 
-def test_changes_of_hard_links_are_copied(source, restored):
+def test_changes_of_hard_links_are_copied(source, restored, tmp_path):
     def copy_and_group_names():
         run_copy(source.location, restored.location)
         run_seamfs("verify", restored.location)
@@ -782,10 +782,13 @@ def test_changes_of_hard_links_are_copied(source, restored):
     source.delete("d")
     source.write("d", b"separate")
     assert copy_and_group_names() == ["abc", "d"]
+    start_time = get_current_time()
     source.delete("b")
     source.write("a", b"third")
     assert copy_and_group_names() == ["ac", "d"]
-    assert restored.read("b") == b"second"
+    assert restored.read("b") == b"third"
+    run_copy(restored.location, tmp_path / "undone", "--undo-since", start_time)
+    assert [(tmp_path / "undone" / name).read_bytes() for name in "abc"] == [b"second"] * 3
     restored.delete("c")
     restored.write("c", b"third")
     expect_failure("expected a hard link", "verify", restored.location, exit_status=2)

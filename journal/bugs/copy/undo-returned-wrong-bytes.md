@@ -14,5 +14,5 @@
 - **Cause.** That name was copied anew, and the replaced bytes stayed with the deleted one.
 - **Fix.** A remaining link takes over the copy with `replaced/`, and the deleted name becomes a link to it.
 - **Rejected.** Giving the new copy the old history, which lacks the bytes that changed between the two.
-- **Test.** `test_history_follows_a_hard_link`.
+- **Test.** `test_history_follows_a_hard_link`. `test_changes_of_hard_links_are_copied` had expected the deleted name to keep its bytes, and now expects them from `--undo-since`.
 - **Cost.** A run that moves a copy reads the status of every copied file once. It no longer sends the file again.
