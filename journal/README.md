@@ -14,6 +14,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Placement by capacity, and full disks](decisions/capacity.md)
 - [Certificates that can be limited, revoked and renewed](decisions/certificates.md)
 - [Chunk size](decisions/chunk-size.md)
+- [CI on 8 cores](decisions/ci-on-eight-cores.md)
 - [Client cache: extents instead of pages](decisions/client-cache.md)
 - [The client's classes, and index queries that return their values](decisions/client-classes-and-index-queries.md)
 - [Leases for writes with and without a pattern](decisions/client-leases.md)
@@ -22,7 +23,10 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Keeping fragments away from commits](decisions/commit-latency.md)
 - [A commit waits for three of four members](decisions/commit-quorum.md)
 - [Running CI concurrently](decisions/concurrent-ci.md)
+- [Which file a copy belongs to](decisions/copy-identity.md)
 - [Corner cases that the manual leaves out](decisions/corner-cases.md)
+- [What permits the managers and tools to delete](decisions/deletion-proofs-in-managers.md)
+- [What permits a storage server to delete, overwrite or forget](decisions/deletion-proofs-in-servers.md)
 - [Demotion once commits wait only for a quorum](decisions/demotion-after-quorums.md)
 - [Tests that do not race the failure detector](decisions/deterministic-ci.md)
 - [Directory quotas](decisions/directory-quotas.md)
@@ -118,6 +122,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Baseline](measurements/baseline.md)
 - [Details of the benchmark's method](measurements/benchmark-method.md)
 - [One server with eight disks, and 24 GB/s](measurements/core-scaling.md)
+- [The cost of the bug fixes since 0.4.0](measurements/cost-of-the-bug-fixes.md)
 - [What the fixes of 0.3.0 cost a survey](measurements/cost-of-the-fixes.md)
 - [What the redesigns of 0.4.0 cost a survey](measurements/cost-of-the-redesigns.md)
 - [CPU for each saved byte in 0.4.0](measurements/cpu-per-byte.md)
@@ -143,6 +148,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
 - [The survey's speed against the baseline](measurements/survey-speed.md)
 - [System calls and wasted work in a survey](measurements/system-calls-and-wasted-work.md)
+- [What testers checked after 0.4.0](measurements/testers-after-0.4.0.md)
 - [Which tools work on mounts](measurements/tools-on-mounts.md)
 - [The uneven fleet and 2,000 writers on an idle machine](measurements/uneven-fleet-and-storms.md)
 - [Wake-ups and cache misses in the servers](measurements/wake-ups-and-cache-misses.md)
@@ -162,23 +168,41 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [After a renewal, `revoke` acted on the wrong certificate](bugs/certificates/revocation-after-a-renewal.md)
 - [`revoke` reports success for a manager's serial number](bugs/certificates/revocation-of-a-manager-serial.md)
 - [A running node kept the ticket keys of its replaced private key](bugs/certificates/ticket-keys-outlive-renewal.md)
+- [`authorize`, `revoke` and `init` reported success without a proof](bugs/certificates/unproven-names-and-serials.md)
 - [A wrong certificate file stopped a running server](bugs/certificates/wrong-certificate-stops-a-server.md)
 
 ## Bugs: copy
 
+- [Another file overwrote the copy of a sealed survey](bugs/copy/another-file-overwrote-a-copy.md)
+- [Attributes were dropped with exit status 0](bugs/copy/attributes-were-dropped.md)
+- [Three known issues of copies](bugs/copy/followers-and-losses.md)
+- [A copy trusted the paths and modes of a tree that other users change](bugs/copy/hostile-local-trees.md)
+- [A copy kept the old bytes of a mapped source](bugs/copy/mapped-source.md)
+- [An error at the close of standard output was ignored](bugs/copy/output-was-not-closed.md)
 - [A resumed copy succeeded although its bytes were overwritten](bugs/copy/overwritten-during-an-interruption.md)
+- [A follower kept the same replaced bytes at each retry](bugs/copy/refused-overwrite-filled-the-destination.md)
 - [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
+- [Keys and replies of S3 that the copy did not expect](bugs/copy/s3-keys-and-replies.md)
+- [Salvage stopped at the first damage, or forgot it](bugs/copy/salvage-stopped-at-damage.md)
+- [`copy` exited with 0 for an incomplete destination](bugs/copy/success-was-assumed.md)
 - [`verify` and `copy` succeeded without a checked second copy](bugs/copy/success-without-a-second-copy.md)
 - [Entries of a tree were lost without an error](bugs/copy/tree-entries-were-lost.md)
 - [`--undo-since` returned wrong bytes](bugs/copy/undo-returned-wrong-bytes.md)
+- [Valid copies were refused](bugs/copy/valid-copies-were-refused.md)
 - [A copy failed in a write-once directory, and a restore lost write-once](bugs/copy/write-once-directory.md)
 
 ## Bugs: libraries
 
 - [`seamfs_chown` undid another node's change](bugs/libraries/chown-reverts-other-changes.md)
 - [The requests of an `O_SYNC` batch showed success after a failed sync](bugs/libraries/failed-sync-of-a-batch.md)
+- [`follow` took a slow reply for a missing record, and blocked during outages](bugs/libraries/follow-takes-silence-for-a-hole.md)
 - [`follow()` waited at the end of a sealed file](bugs/libraries/follow-waits-at-a-seal.md)
+- [`follow` yielded records that were truncated 5 s earlier](bugs/libraries/follow-yields-truncated-records.md)
+- [Closing a compressed `seamfs://` file hid a loss](bugs/libraries/fsspec-compressed-close-hides-a-loss.md)
+- [`glob` omitted a whole directory](bugs/libraries/fsspec-glob-omits-a-directory.md)
 - [fsspec's `mv` removed files that it had not copied](bugs/libraries/fsspec-move-removed-files.md)
+- [The fsspec driver read 5 MiB for each line](bugs/libraries/fsspec-reads-a-block-for-each-line.md)
+- [zarr's overwrite kept old chunks](bugs/libraries/fsspec-removal-stops-at-a-missing-entry.md)
 - [The library ignored the umask](bugs/libraries/ignored-umask.md)
 - [An infinite timeout raised `OverflowError` in Python](bugs/libraries/infinite-timeout-overflows.md)
 - [`seamfs_lstat` refused a link with a trailing slash](bugs/libraries/lstat-with-trailing-slash.md)
@@ -204,13 +228,18 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Bytes in a stdio buffer are not saved at exit](bugs/libraries/stdio-buffer-at-exit.md)
 - [`pthread_cancel` in a call aborted the process](bugs/libraries/thread-cancellation.md)
 - [An unrequested lookup lease aborts the client](bugs/libraries/unrequested-lookup-lease.md)
+- [A batch of waiting reads multiplied its timeout](bugs/libraries/wait-batch-multiplies-timeout.md)
 - [A Python worker that a thread has forked loses late writes](bugs/libraries/worker-forked-by-a-thread.md)
+- [zarr read zeros through `seamfs://`, and saved them](bugs/libraries/zarr-takes-errors-for-missing-chunks.md)
 
 ## Bugs: metadata
 
+- [`backup` replaced the last backup with empty metadata](bugs/metadata/backup-of-a-lost-store.md)
 - [A blank server that started first blocked a recovery and stopped the clients](bugs/metadata/blank-server-before-recovery.md)
 - [etcd never started on a starved machine](bugs/metadata/cold-start-on-a-starved-machine.md)
+- [An etcd directory with a damaged log could be deleted](bugs/metadata/damaged-etcd-log-is-deleted.md)
 - [Defragmentation crashed etcd on a nearly full disk](bugs/metadata/defragmentation-crashes-etcd.md)
+- [A drain left every metadata backup on the drained servers](bugs/metadata/drain-leaves-the-only-backup.md)
 - [etcd's certificate expired without a warning](bugs/metadata/etcd-certificate-expires-unnoticed.md)
 - [etcd's discovery stalled cold starts](bugs/metadata/etcd-discovery-stall.md)
 - [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
@@ -231,14 +260,18 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A recovery from a file claims changes that it lacks](bugs/metadata/recovery-from-a-file-claims-exactness.md)
 - [A recovery left a running server marked as removed](bugs/metadata/recovery-leaves-a-running-server-removed.md)
 - [A recovery restored a deleted name and lifted a protection](bugs/metadata/recovery-restores-deleted-name.md)
+- [A recovery without one server moved the whole trash to `lost+found`](bugs/metadata/recovery-revives-the-trash.md)
+- [`recover` undid a revocation, and forgot the names of writers](bugs/metadata/recovery-undoes-a-revocation.md)
 - [A recovery without two servers served old bytes](bugs/metadata/recovery-without-a-returned-server.md)
 - [A second recovery from a file ranked it wrongly](bugs/metadata/repeated-recovery.md)
 - [An old etcd deleted a restored file](bugs/metadata/restored-file-expires-in-an-old-store.md)
 - [Seed 73005055 made no progress after three of six servers were destroyed](bugs/metadata/seed-waits-for-remove-server.md)
+- [Skipped revisions were forgotten after 32 terms](bugs/metadata/skipped-revisions-are-forgotten.md)
 - [Status was Healthy while both standby managers hung](bugs/metadata/status-ignores-hung-managers.md)
 - [A recovery applied a finished truncate again](bugs/metadata/truncate-repeated-after-a-recovery.md)
 - [A truncate stayed partly applied after a recovery](bugs/metadata/truncation-partly-applied-after-recovery.md)
 - [Two empty etcd members elect each other](bugs/metadata/two-empty-etcd-members.md)
+- [An unreadable state log counted as an empty one](bugs/metadata/unreadable-state-log.md)
 - [A running etcd member without its manager](bugs/metadata/unsupervised-etcd-member.md)
 
 ## Bugs: mount
@@ -251,6 +284,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An untraced append to a wholly lost file starts at offset 1](bugs/mount/append-flag-after-a-total-loss.md)
 - [An append through a failed handle returns an error but is saved](bugs/mount/append-through-a-failed-handle.md)
 - [An append that fails with `ENOSPC` is saved later](bugs/mount/failed-append-saved-later.md)
+- [File handles, the trash and pinned files](bugs/mount/file-handles-and-deleted-files.md)
+- [The kernel kept an old mode or owner](bugs/mount/kernel-keeps-old-permissions.md)
 - [A killed lock call blocked its file while the managers were absent](bugs/mount/killed-lock-call-blocks-writes.md)
 - [A mount process that is killed while it drops pages never exits](bugs/mount/killed-mount-never-exits.md)
 - [A killed `unlink` or `rename` removed a file that was saved later](bugs/mount/killed-removal-erases-later-write.md)
@@ -261,8 +296,10 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A lock makes `fstat` of a truncated file fail without managers](bugs/mount/lock-makes-fstat-fail-without-managers.md)
 - [Lock waiters take all workers of a mount](bugs/mount/lock-waiters-take-all-workers.md)
 - [Locks outlived their process at the limit of ranges](bugs/mount/locks-outlive-their-process.md)
+- [One waiting file delayed all size refreshes](bugs/mount/one-file-delays-all-size-refreshes.md)
 - [sendfile returned zeros beyond a truncate](bugs/mount/page-read-before-a-setattr-reply.md)
 - [A pause of the mount process ended a large append](bugs/mount/paused-mount-ends-an-append.md)
+- [A read-ahead and AIO writes waited for each other](bugs/mount/read-ahead-waits-for-aio-writes.md)
 - [Splices, mappings and asynchronous reads end at a stale size](bugs/mount/reads-at-a-stale-size.md)
 - [A refused read lock downgraded the caller's write lock](bugs/mount/refused-lock-downgrades.md)
 - [A refused lock kept a closed descriptor's lock](bugs/mount/refused-lock-keeps-a-closed-lock.md)
@@ -270,6 +307,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`fstat` waits for a manager in a mount of a subdirectory](bugs/mount/root-without-managers.md)
 - [`sendfile` reports the end of the file at lost bytes](bugs/mount/sendfile-after-an-accepted-loss.md)
 - [Splices returned zeros beside an append after another node's truncate](bugs/mount/short-page-read-beside-an-append.md)
+- [Shutdown lost accepted writes and kept locks](bugs/mount/shutdown-loses-accepted-writes.md)
 - [A zeroed tail, then SIGBUS, beside a local writer](bugs/mount/size-ahead-of-the-kernel.md)
 - [lseek and fstat needed the managers](bugs/mount/size-behind-the-root-lock.md)
 - [Slow replies ended the wait for the inode after a lock](bugs/mount/slow-replies-end-the-wait-after-a-lock.md)
@@ -295,6 +333,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [open(O_CREAT) failed with ESTALE](bugs/namespace/create-beside-unlink.md)
 - [Data files were taken for journals, and journals for data files](bugs/namespace/data-files-taken-for-journals.md)
 - [`flock` of a directory is local to its mount](bugs/namespace/directory-flock-is-local.md)
+- [A client's claim that a protected file is empty was trusted](bugs/namespace/empty-file-claim-is-trusted.md)
 - [ESTALE after another node has moved a directory](bugs/namespace/estale-after-a-directory-move.md)
 - [ESTALE while another node rotates a directory](bugs/namespace/estale-beside-a-directory-rotation.md)
 - [fstat of a removed directory failed with ESTALE](bugs/namespace/fstat-of-a-removed-directory.md)
@@ -308,8 +347,11 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [`..` of a directory that another node has moved](bugs/namespace/parent-of-a-moved-directory.md)
 - [A prefetched file's attributes waited for themselves](bugs/namespace/prefetch-waited-for-itself.md)
 - [A truncate does not confirm the size of a protected file](bugs/namespace/protected-file-after-an-accepted-loss.md)
+- [A purge destroyed the file of another trash entry](bugs/namespace/purge-destroys-another-entry.md)
 - [A renamed directory lists as empty](bugs/namespace/renamed-directory-lists-as-empty.md)
 - [GNU tar under another name](bugs/namespace/renamed-tar.md)
+- [A restore left old files beside new ones, or omitted long paths](bugs/namespace/restore-mixes-two-states.md)
+- [`trash restore` returned 4 of 300 files and exited with 0](bugs/namespace/restore-omits-the-start-of-a-removal.md)
 - [A seal that waited for space blocked `stat`](bugs/namespace/seal-blocks-size-queries.md)
 - [`seal --check` sealed a file with holes](bugs/namespace/seal-check-beside-writers.md)
 - [`seekdir` skipped names](bugs/namespace/seekdir-skips-names.md)
@@ -321,6 +363,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A descriptor that was opened during a seal missed later growth](bugs/namespace/stale-size-after-unseal.md)
 - [A stall of 2 s fails a lookup of a moved directory](bugs/namespace/stall-fails-a-lookup-of-a-moved-directory.md)
 - [Two mounts both succeed in one rename](bugs/namespace/two-renames-succeed.md)
+- [A wrong wall clock purged the whole trash](bugs/namespace/wall-clock-purges-the-trash.md)
 
 ## Bugs: replication
 
@@ -329,6 +372,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Clients served outdated bytes after lost disks had returned](bugs/replication/cache-after-accepted-loss.md)
 - [fsync succeeded with both copies in one rack](bugs/replication/commit-in-one-rack.md)
 - [A group of two waited if its newer copy had a corrupt chunk](bugs/replication/corrupt-chunk-in-a-group-of-two.md)
+- [One corrupt extent stopped the rebuild of its group](bugs/replication/corrupt-extent-stops-a-rebuild.md)
+- [The dry run of `accept-loss` reported no loss before it could know](bugs/replication/dry-run-hides-a-loss.md)
 - [The record evicted the one truncate that an absent holder needed](bugs/replication/evicted-truncate-of-an-absent-holder.md)
 - [A handover lost the finding that replicas differ](bugs/replication/finding-lost-at-a-handover.md)
 - [A full list of findings covered too much, and then too little](bugs/replication/full-list-of-findings.md)
@@ -343,8 +388,10 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [An old disk passed for the member that lags](bugs/replication/old-disk-passes-for-the-lagging-member.md)
 - [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
 - [A read after `accept-loss` made a returned disk's copy be overwritten](bugs/replication/read-of-a-band-outranks-a-returned-disk.md)
+- [The repair of a corrupt chunk copied the holes of a differing replica](bugs/replication/repair-copies-a-hole.md)
 - [The documented repair of differing replicas did not repair them](bugs/replication/repair-of-differing-replicas.md)
 - [A repair restores truncated bytes](bugs/replication/repair-restores-truncated-bytes.md)
+- [A repaired survey could not be sealed with `--check`](bugs/replication/repaired-file-cannot-be-sealed.md)
 - [Replicas that were damaged in different extents](bugs/replication/replicas-damaged-in-different-extents.md)
 - [A resync dropped lost bytes of a chunk that had changed](bugs/replication/resync-drops-bytes-of-a-changed-chunk.md)
 - [A resync revived a finding that a truncate had ended](bugs/replication/resync-revives-a-truncated-finding.md)
@@ -352,11 +399,15 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Restarts deleted the last copies of a chunk that a primary had lost](bugs/replication/resync-spreads-a-lost-chunk.md)
 - [A resync undid a completed truncate](bugs/replication/resync-undoes-a-truncate.md)
 - [`salvage --all` fails above 2,000 files of uncertain layout](bugs/replication/salvage-all-file-limit.md)
+- [A scrub erased findings that it could not check](bugs/replication/scrub-erases-unchecked-findings.md)
 - [A scrub of three copies counted as a scrub of all](bugs/replication/scrub-omits-an-absent-holder.md)
 - [A scrub without the differing member cleared its finding](bugs/replication/scrub-without-a-member-clears-its-finding.md)
+- [The 17th recovery forgot a gap](bugs/replication/seventeenth-recovery-forgets-a-gap.md)
+- [A returning server deleted the only intact copy](bugs/replication/surplus-copy-was-the-only-intact-one.md)
 - [A truncate during a resync made a backup drop a lost reference](bugs/replication/truncate-during-a-resync-drops-a-lost-reference.md)
 - [A truncate in thousands of groups never ended](bugs/replication/truncate-in-thousands-of-groups.md)
 - [A server that was down at the upgrade made intact files unreadable](bugs/replication/upgrade-makes-intact-files-unreadable.md)
+- [A write-once file guessed about bytes that it could not read](bugs/replication/write-once-bytes-that-cannot-be-read.md)
 
 ## Bugs: servers
 
@@ -382,6 +433,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Overload must not look like failure](bugs/servers/overload-cascade.md)
 - [After a restart of all servers, peers reported each other](bugs/servers/peers-report-a-busy-listener.md)
 - [A power loss counted as a slow link](bugs/servers/power-loss-counted-as-a-slow-link.md)
+- [Record locks turned one restart into endless failovers](bugs/servers/record-locks-prevent-failover.md)
 - [`remove-server` called a dead server up](bugs/servers/remove-server-refuses-a-dead-server.md)
 - [A second process replaced a running server at a manager failover](bugs/servers/second-process-wins-a-failover.md)
 - [Status named a slow link only about half of the time](bugs/servers/slow-link-is-not-named.md)
@@ -393,6 +445,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: sessions
 
+- [An append replaced another node's synced write](bugs/sessions/append-replaces-a-queued-write.md)
 - [Without managers, one broken link hides a write](bugs/sessions/broken-link-without-managers.md)
 - [A truncate under a lost lock erased the next holder's bytes](bugs/sessions/change-under-a-lost-lock.md)
 - [A client that reaches one server and no manager blocks other nodes](bugs/sessions/client-reaches-one-server-and-no-manager.md)
@@ -419,6 +472,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A truncate that removes no byte erases an unreported loss](bugs/sessions/truncate-erases-an-unreported-loss.md)
 - [A disconnect released locks while a truncate was running](bugs/sessions/truncate-outlives-a-disconnect.md)
 - [A pending truncate outlived its caller's lock](bugs/sessions/truncate-outlives-its-lock.md)
+- [Truncates of other files ended an absent client's session](bugs/sessions/truncates-of-other-files-end-a-session.md)
 - [Two broken links hid a write in a small cluster](bugs/sessions/two-broken-links.md)
 - [A waiting read returned a torn record](bugs/sessions/waiting-read-keeps-old-chunk.md)
 - [A write released its own lease](bugs/sessions/write-released-its-own-lease.md)
@@ -441,6 +495,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
 - [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
 - [A reserved file takes another file's reservation](bugs/space/reserved-file-takes-another-reservation.md)
+- [A restore put 60 MB into a quota of 2 MB](bugs/space/restore-exceeds-a-quota.md)
 - [A refused second process made the manager purge files from the trash](bugs/space/second-process-purges-the-trash.md)
 - [Many small reserved files need the managers](bugs/space/small-reserved-files-need-the-managers.md)
 - [The trash was purged early on four servers](bugs/space/trash-is-purged-early-on-four-servers.md)
@@ -469,6 +524,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)
 - [Parity was computed from a wrong data fragment](bugs/stripes/parity-from-wrong-data.md)
 - [A rewrite after an accepted loss outranked returned disks](bugs/stripes/rewrite-after-an-accepted-loss.md)
+- [A rewrite outranked a returned disk in a group without a recorded loss](bugs/stripes/rewrite-without-a-recorded-loss.md)
 - [A scrub ended silently at a restart](bugs/stripes/scrub-ends-at-a-restart.md)
 - [Passes that skip files postponed the pass that reads all rows](bugs/stripes/starved-full-pass.md)
 

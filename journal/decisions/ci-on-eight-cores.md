@@ -23,3 +23,12 @@ Three ASan workers beside three TSan workers exhausted 64 GiB, so those suites n
 ## The question for a borrowed machine
 
 Do the fixes of deletion proofs, shutdown and copies pass under ASan and TSan? One machine with 32 cores answers it.
+
+Its first run, of 65fa8cc3, had no report from ASan, and TSan's `ctest` passed. These tests failed:
+
+| Failure | Cause |
+|---|---|
+| Six copy tests under TSan | The tests' fault library closed descriptors by a raw system call, which TSan cannot see. It now calls the next `close` |
+| `test_survey_survives_two_destroyed_servers_and_a_crash_of_all_others` | That commit kept rewritten stripes without a way to free them, which 3bc3c364 added |
+| The last tests under TSan | The kernel killed seven processes for lack of memory |
+| `test_disk_of_another_installation_is_refused` under ASan | Not established. It ran during that shortage, in which etcd lost its quorum. It passed 11 of 11 runs without a sanitizer |
