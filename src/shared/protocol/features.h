@@ -8,12 +8,13 @@ namespace seamfs {
 // A bit keeps its meaning forever. docs/internals/transport.md says how to add one.
 using FeatureSet = uint64_t;
 
-// The messages and stored formats of release 0.3.0, and those of 0.4.0.
+// The messages and stored formats of release 0.3.0, those of 0.4.0, and those of its successor.
 inline constexpr FeatureSet kFormat3Feature = 1;
 inline constexpr FeatureSet kFormat4Feature = 2;
+inline constexpr FeatureSet kFormat5Feature = 4;
 
-inline constexpr FeatureSet kSupportedFeatures = kFormat3Feature | kFormat4Feature;
-inline constexpr FeatureSet kRequiredFeatures = kFormat3Feature | kFormat4Feature;
+inline constexpr FeatureSet kSupportedFeatures = kFormat3Feature | kFormat4Feature | kFormat5Feature;
+inline constexpr FeatureSet kRequiredFeatures = kFormat3Feature | kFormat4Feature | kFormat5Feature;
 
 // What a node states in its greeting.
 struct FeatureOffer {

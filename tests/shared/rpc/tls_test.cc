@@ -262,9 +262,10 @@ TEST_F(TlsTest, BothEndsLearnTheirCommonFeaturesOrTheMissingOnes) {
   EXPECT_THAT(newer.close_reasons.pop_value(), is_error(EPROTO, "0x8: upgrade the peer"));
 }
 
-// These are the greetings of releases 0.2.0 and 0.3.0.
+// These are the greetings of releases 0.2.0, 0.3.0 and 0.4.0.
 TEST_F(TlsTest, OlderReleaseIsRefusedInBothDirections) {
-  for (const FeatureSet supported : {FeatureSet{0}, kFormat3Feature}) {
+  for (const FeatureSet supported :
+       {FeatureSet{0}, kFormat3Feature, kFormat3Feature | kFormat4Feature}) {
     const auto make_older_options = [&](Role role) {
       TransportOptions options = make_options(role);
       options.features = {.supported = supported, .required = 0};

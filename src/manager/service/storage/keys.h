@@ -14,7 +14,7 @@ namespace seamfs::keys {
 
 // Each format only adds keys and fields, so a manager migrates an earlier one by claiming a term.
 // A manager of an earlier release can claim none afterwards (U1).
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 inline constexpr const char* kHead = kHeadKey;
 
 // A new leader loads all keys with this prefix.
