@@ -122,6 +122,32 @@ TEST_F(RepairCostTest, ParityIsNotRebuiltFromWrongData) {
   verify_parity(address);
 }
 
+TEST_F(RepairCostTest, ParityIsNotRebuiltFromWrongParity) {
+  const auto [address, fragments] = write_wide_stripe();
+  for (const size_t index : {4, 5}) falsify_fragment(address, fragments[index]);
+  // Two absent members delay the rebuild of the data fragment, so each chain includes parity.
+  for (TargetId target = 0; target < cluster->get_server_count(); ++target) {
+    if (target == fragments[0].holder ||
+        std::ranges::count(fragments, target, &StoredFragment::holder) == 0) {
+      cluster->stop_server(target);
+    }
+  }
+  const StoredFragment& parity = fragments[6];
+  ASSERT_TRUE(cluster->get_disk(parity.holder).corrupt_extent(parity.data->extents.front().data));
+  cluster->run_for(3s);
+  run_scrub();
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), 1);
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::rebuilt_fragments_total), 0);
+  cluster->start_server(fragments[0].holder);
+  cluster->run_for(5s);
+  const StoredStripes stripes = read_stored_stripes(*cluster);
+  const auto rebuilt =
+      std::ranges::find(stripes.at(address), parity.holder, &StoredFragment::holder);
+  ASSERT_OK(rebuilt->data);
+  EXPECT_TRUE(std::ranges::equal(concatenate_extents(rebuilt->data->extents).get_bytes(),
+                                 concatenate_extents(parity.data->extents).get_bytes()));
+}
+
 TEST_F(RepairCostTest, ParityIsNotDecodedFromWrongDataAfterAFailedChain) {
   const auto [address, fragments] = write_wide_stripe();
   falsify_fragment(address, fragments[3]);

@@ -444,8 +444,7 @@ TEST_P(ParityScrubTest, WaitsForAnAbsentMember) {
   EXPECT_EQ(interrupt_scrub(12s, /*restarts_managers=*/false).size() == kStripeCount, has_rule());
 }
 
-TEST_P(StripeIntegrityTest, IrreparableFragmentOfARetainedStripeIsDeleted) {
-  select_rule("S4.irreparable");
+TEST_F(StripeIntegrityTest, CorruptFragmentOfARetainedStripeStaysUntilAcceptLoss) {
   start_cluster(4, /*batch_count=*/1);
   const auto [address, fragments] = read_stripe();
   // The stripe is incomplete and unreferenced, and a missing disk may refer to it.
@@ -465,8 +464,13 @@ TEST_P(StripeIntegrityTest, IrreparableFragmentOfARetainedStripeIsDeleted) {
   for (size_t index = 0; index < 4; ++index) cluster->start_server(index);
   cluster->run_for(10s);
   run_scrub();
-  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), has_rule() ? 0 : 1);
-  EXPECT_EQ(read_stored_stripes(*cluster).at(incomplete).size(), has_rule() ? 1 : 2);
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), 1);
+  EXPECT_EQ(read_stored_stripes(*cluster).at(incomplete).size(), 2);
+  ASSERT_TRUE(administrator->accept_loss());
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return !read_stored_stripes(*cluster).contains(incomplete); }, 120s));
+  cluster->run_for(2s);
+  EXPECT_EQ(sum_statistic(&wire::TargetStatistics::corrupt_fragments), 0);
   ASSERT_OK(verify_file());
 }
 

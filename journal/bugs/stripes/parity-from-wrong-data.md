@@ -9,5 +9,7 @@
 - **The fallback.** If a chain failed for another reason, the destination decoded parity from sources that had only their own checksums. It now decodes
   every data fragment from them, compares these with the manifest and computes the parity from the result. After a mismatch it omits one source at a time.
   That multiplies the coding work of this rare path by k + 1, and reads no further byte.
-- **Left.** A chain that includes wrong parity, as from a modified client, passes its error to the rebuilt parity. Reads verify what they decode, and the scrub replaces both.
+- **Wrong parity as a source** (J3 of a later review by a model). A chain that included wrong parity, as from a modified client, passed its error to the rebuilt parity.
+  That needs a data fragment that cannot be rebuilt first, as while its holder is absent. Such a rebuild now takes the fallback, so its destination receives k fragments instead of one.
+  `ParityIsNotRebuiltFromWrongParity` shows it, with the rule `S4.parity_source`.
 - **Tests.** `RepairCostTest.ParityIsNotRebuiltFromWrongData`, `ParityIsNotDecodedFromWrongDataAfterAFailedChain`, `ScrubKeepsTheParityOfWrongDataAndRepairsTheData`, `ScrubChecksTheParityOfAStripeAfterTheRepairOfItsData`.

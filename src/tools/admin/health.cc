@@ -96,6 +96,12 @@ void assess_disk(const DiskHealth& disk, const std::string& name, Health& health
         "replicas. Do not stop another server, and do not empty a data directory.",
         name, statistics.damaged_segments()));
   }
+  if (statistics.corrupt_fragments() > 0) {
+    health.notes.push_back(fmt::format(
+        "{} has {} corrupt fragments that await repair. Those of lost stripes, or of stripes that "
+        "a missing disk may refer to, stay until that disk returns or their file is deleted.",
+        name, statistics.corrupt_fragments()));
+  }
   if (statistics.corrupt_chunks_total() > 0) {
     health.notes.push_back(fmt::format(
         "{} found {} corrupt chunks and repaired {}. Check its disk, and run `seamfs scrub`.", name,

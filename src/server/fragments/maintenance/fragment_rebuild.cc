@@ -54,7 +54,13 @@ class FragmentDecoding : public std::enable_shared_from_this<FragmentDecoding> {
       term.set_holder(chain_.back());
       term.set_index(index);
     }
-    if (indexes.size() < rebuild_.shape.data_count || !SEAMFS_RULE("repair.partial_sums")) {
+    // The manifest has no checksums of parity, so nothing would verify a sum of parity for parity.
+    const bool is_verifiable = data_checksums_.empty() || !SEAMFS_RULE("S4.parity_source") ||
+                               std::ranges::all_of(indexes, [this](uint32_t index) {
+                                 return index < rebuild_.shape.data_count;
+                               });
+    if (indexes.size() < rebuild_.shape.data_count || !is_verifiable ||
+        !SEAMFS_RULE("repair.partial_sums")) {
       return start_read(/*is_single_extent=*/false);
     }
     const auto coefficients = stripe::compute_decoding_coefficients(indexes, rebuild_.shape.index);

@@ -48,7 +48,6 @@ struct StripeAction {
     kClose,
     kRebuild,
     kDeleteDuplicate,
-    kDeleteCorruptFragments,
     kRewrite,
     kDeleteStripe,
   };
