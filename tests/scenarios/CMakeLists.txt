@@ -7,6 +7,8 @@ seamfs_add_rule_test(M5.damaged_state scenario_test
 seamfs_add_rule_test(M5.drain scenario_test
                      MetadataRecoveryTest.FilesSurviveTheLossOfEtcdAndOfAllDrainedServers)
 seamfs_add_rule_test(M7.admin scenario_test AdminChangeTest.RevocationWaitsForTheServers)
+seamfs_add_rule_test(M7.any_server scenario_test
+                     Commands/RepairChangeTest.SurvivesTheLossOfEtcdAndOfPower/1)
 seamfs_add_rule_test(M9.earlier_name scenario_test
                      HardLinkTest.PermanentRemovalOfTheLastNameKeepsAnEarlierOneRestorable)
 seamfs_add_rule_test(M7.restore scenario_test
@@ -51,6 +53,7 @@ seamfs_add_rule_test(R7.accepted scenario_test
                      DiskLossTest.DiskThatReturnsAfterAcceptedLossRestoresItsWrites)
 seamfs_add_rule_test(R8.salvage scenario_test
                      DiskLossTest.OlderBytesAndShorterSizeAreServedOnlyAfterSalvage)
+seamfs_add_rule_test(S4.parity_source scenario_test RepairCostTest.ParityIsNotRebuiltFromWrongParity)
 seamfs_add_rule_test(S2.hosts scenario_test StripePlacementTest.FragmentsInOneRackAreOnDistinctHosts)
 seamfs_add_rule_test(S4.watermark_disk scenario_test
                      StripeMaintenanceTest.ReturnedDiskDoesNotGetTheWatermarkOfItsReplacement)

@@ -5,5 +5,5 @@
   After an inexact recovery, `extents` called the writers of all connected clients unknown.
 - **Cause.** Only changes of the namespace waited for the servers (M7), and a revocation alone did not make a server save its map. The recovery erased the sessions without their history records.
 - **Fix.** `revoke`, `drain` and `salvage` wait as well, and servers save revocations. The recovery writes the history records.
-- **Left open.** `accept-loss`, `remove-server`, `maintenance` and `evict` must work with fewer than two servers, so they do not wait.
+- **Later.** The [other four commands](recovery-undoes-accept-loss.md) wait too.
 - **Tests.** `AdminChangeTest`, `ImageRecoveryTest.EndedSessionsKeepTheirNodeNames`.

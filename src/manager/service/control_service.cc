@@ -198,11 +198,14 @@ Status ControlService::execute_request(const Request& request) {
       SEAMFS_RETURN_IF_ERROR(execute_admin_request(message));
   }
   audit_admin_request(state_, message);
-  // The other requests must also work while fewer than two servers run.
   if ((message.has_revoke_certificate() || message.has_set_draining() ||
        message.has_salvage_files()) &&
       SEAMFS_RULE("M7.admin")) {
     state_.respond_after_backup(request.get_caller(), {});
+  } else if ((message.has_accept_loss() || message.has_remove_server() ||
+              message.has_set_maintenance() || message.has_evict_session()) &&
+             SEAMFS_RULE("M7.any_server")) {
+    state_.respond_after_any_backup(request.get_caller(), std::move(response));
   } else {
     state_.respond(request.get_caller(), std::move(response));
   }

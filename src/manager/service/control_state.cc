@@ -152,6 +152,15 @@ void ControlState::respond_after_backup(Caller caller, const wire::NamespaceRepl
                               .awaits_backup = SEAMFS_RULE("M7")});
 }
 
+void ControlState::respond_after_any_backup(Caller caller, wire::ManagerResponse response) {
+  response.set_request_id(caller.request_id);
+  batch_.has_urgent_response = true;
+  batch_.responses.push_back({.connection = caller.connection,
+                              .message = std::move(response),
+                              .awaits_backup = true,
+                              .accepts_single_backup = true});
+}
+
 void ControlState::record_restore() {
   mark_changed();
   if (SEAMFS_RULE("M7.restore")) last_restore_revision_ = get_next_revision();
@@ -161,8 +170,16 @@ void ControlState::confirm_backup(Revision revision, Revision redundant_revision
   if (redundant_revision < last_restore_revision_)
     revision = std::min(revision, redundant_revision);
   backup_revision_ = std::max(backup_revision_, revision);
-  auto& responses = responses_after_backup_;
-  for (; !responses.empty() && responses.front().first <= backup_revision_; responses.pop_front()) {
+  send_responses(responses_after_backup_, backup_revision_);
+  send_responses(responses_after_any_backup_, backup_revision_);
+}
+
+void ControlState::confirm_single_backup(Revision revision) {
+  send_responses(responses_after_any_backup_, revision);
+}
+
+void ControlState::send_responses(ResponseQueue& responses, Revision max_revision) {
+  for (; !responses.empty() && responses.front().first <= max_revision; responses.pop_front()) {
     Response& response = responses.front().second;
     context.connections.send(response.connection, std::move(response.message));
   }
@@ -170,7 +187,10 @@ void ControlState::confirm_backup(Revision revision, Revision redundant_revision
 
 Revision ControlState::get_awaited_backup_revision() const {
   if (std::ranges::any_of(batch_.responses, &Response::awaits_backup)) return get_next_revision();
-  return responses_after_backup_.empty() ? 0 : responses_after_backup_.back().first;
+  const auto get_newest = [](const ResponseQueue& responses) {
+    return responses.empty() ? 0 : responses.back().first;
+  };
+  return std::max(get_newest(responses_after_backup_), get_newest(responses_after_any_backup_));
 }
 
 void ControlState::respond_with_grant(Caller caller, wire::ManagerResponse response,
@@ -242,7 +262,9 @@ void ControlState::complete_commit() {
   for (Response& response : std::exchange(batch_.responses, {})) {
     if (response.is_grant) publisher_.subscribe(response.connection);
     if (response.awaits_backup && head.revision() > backup_revision_) {
-      responses_after_backup_.emplace_back(head.revision(), std::move(response));
+      ResponseQueue& responses =
+          response.accepts_single_backup ? responses_after_any_backup_ : responses_after_backup_;
+      responses.emplace_back(head.revision(), std::move(response));
     } else {
       context.connections.send(response.connection, std::move(response.message));
     }

@@ -119,6 +119,11 @@ class ControlState {
   void respond_with_error(Caller caller, const Error& error);
   // For a call that changed the namespace. Also waits for confirm_backup() (M7).
   void respond_after_backup(Caller caller, const wire::NamespaceReply& reply);
+  // As respond_after_backup(), for an operator's change that must also work with one server.
+  void respond_after_any_backup(Caller caller, wire::ManagerResponse response);
+  [[nodiscard]] bool awaits_any_backup() const { return !responses_after_any_backup_.empty(); }
+  // No second server runs, and a disk has stored `revision`.
+  void confirm_single_backup(Revision revision);
   // Makes the open batch's responses also wait until two servers have stored its revision, so that
   // a recovery without one server can tell that its source has every restore.
   void record_restore();
@@ -150,7 +155,9 @@ class ControlState {
     wire::ManagerResponse message;
     bool is_grant = false;
     bool awaits_backup = false;
+    bool accepts_single_backup = false;
   };
+  using ResponseQueue = std::deque<std::pair<Revision, Response>>;
   struct PendingRead {
     RangeRead range;
     RangeHandler handler;
@@ -176,6 +183,7 @@ class ControlState {
   [[nodiscard]] bool writes_checksums() const {
     return head.checksum_state() != metadata::Head::NO_RECORDS;
   }
+  void send_responses(ResponseQueue& responses, Revision max_revision);
   void complete_commit();
   void complete_reads(ReadResults results);
 
@@ -188,7 +196,8 @@ class ControlState {
   absl::flat_hash_map<std::string, uint32_t> state_checksums_;  // By key.
   uint32_t state_digest_ = 0;
   std::optional<Error> corruption_;
-  std::deque<std::pair<Revision, Response>> responses_after_backup_;
+  ResponseQueue responses_after_backup_;
+  ResponseQueue responses_after_any_backup_;
   Revision backup_revision_ = 0;
   Revision last_restore_revision_ = 0;
   std::vector<std::weak_ptr<RecordMap>> write_trackers_;

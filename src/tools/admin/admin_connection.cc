@@ -53,21 +53,7 @@ Result<wire::ManagerResponse> AdminConnection::call(wire::ManagerRequest request
   return response;
 }
 
-Status AdminConnection::apply_durable_change(const wire::ManagerRequest& request) {
-  const auto response = call(request);
-  bool is_sent = false;
-  transport_->run_exclusive([&] { is_sent = is_request_sent_; });
-  if (!response && response.error().code == ETIMEDOUT && is_sent) {
-    return make_error(ETIMEDOUT,
-                      "the change may be in effect, but the servers have not stored it, so `seamfs "
-                      "recover` would undo it: repeat the command when a manager and two servers "
-                      "run");
-  }
-  SEAMFS_RETURN_IF_ERROR(response);
-  return {};
-}
-
-Result<wire::ManagerResponse> AdminConnection::call_with_retries(
+Result<wire::ManagerResponse> AdminConnection::apply_durable_change(
     const wire::ManagerRequest& request) {
   const auto deadline = std::chrono::steady_clock::now() + kRetryTimeout;
   auto response = call(request);
@@ -76,7 +62,13 @@ Result<wire::ManagerResponse> AdminConnection::call_with_retries(
     std::this_thread::sleep_for(kRetryInterval);
     response = call(request);
   }
-  return response;
+  bool is_sent = false;
+  transport_->run_exclusive([&] { is_sent = is_request_sent_; });
+  if (response || response.error().code != ETIMEDOUT || !is_sent) return response;
+  return make_error(ETIMEDOUT,
+                    "the change may be in effect, but the servers have not stored it, so `seamfs "
+                    "recover` would undo it: {} when a manager and two servers run",
+                    request.has_accept_loss() ? "see `seamfs status`" : "repeat the command");
 }
 
 Result<wire::ClusterStatus> AdminConnection::get_status(std::optional<Duration> timeout) {

@@ -27,9 +27,8 @@ class AdminConnection : private ManagerLink::Listener {
   Result<wire::ManagerResponse> call(wire::ManagerRequest request,
                                      std::optional<Duration> timeout = {});
   // As call(), for a change that the manager acknowledges only once a recovery would keep it (M7).
-  Status apply_durable_change(const wire::ManagerRequest& request);
-  // Repeats call() for up to kRetryTimeout while it fails with EAGAIN.
-  Result<wire::ManagerResponse> call_with_retries(const wire::ManagerRequest& request);
+  // Repeats it for up to kRetryTimeout while it fails with EAGAIN.
+  Result<wire::ManagerResponse> apply_durable_change(const wire::ManagerRequest& request);
   Result<wire::ClusterStatus> get_status(std::optional<Duration> timeout = {});
   // Returns a warning for each manager that refuses connections. With `awaits_handshakes`, also
   // for each that completes no handshake within the connect timeout.

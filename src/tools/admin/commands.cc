@@ -99,8 +99,8 @@ Result<int> print_clients(AdminConnection& admin, const Arguments& arguments) {
   return 0;
 }
 
-Result<int> send_request(AdminConnection& admin, const wire::ManagerRequest& request) {
-  SEAMFS_RETURN_IF_ERROR(admin.call(request));
+Result<int> apply_change(AdminConnection& admin, const wire::ManagerRequest& request) {
+  SEAMFS_RETURN_IF_ERROR(admin.apply_durable_change(request));
   return 0;
 }
 
@@ -111,7 +111,7 @@ Result<int> run_revocation(AdminConnection& admin, const Arguments& arguments) {
 Result<int> evict_client(AdminConnection& admin, const Arguments& arguments) {
   wire::ManagerRequest request;
   request.mutable_evict_session()->set_session(arguments.session);
-  return send_request(admin, request);
+  return apply_change(admin, request);
 }
 
 Result<Health> get_health(AdminConnection& admin) {
@@ -195,12 +195,12 @@ Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) 
       maintenance.add_servers(id);
     }
   }
-  if (!arguments.is_dry_run) SEAMFS_RETURN_IF_ERROR(admin.call(request));
+  if (!arguments.is_dry_run) SEAMFS_RETURN_IF_ERROR(admin.apply_durable_change(request));
   if (arguments.cancels) return 0;
   if (!arguments.is_dry_run && maintenance.duration_s() > 0) {
     if (const Status status = wait_until_safe_to_stop(admin, maintenance, domain); !status) {
       maintenance.set_duration_s(0);
-      SEAMFS_RETURN_IF_ERROR(admin.call(request));
+      SEAMFS_RETURN_IF_ERROR(admin.apply_durable_change(request));
       return std::unexpected(status.error());
     }
   }
@@ -211,8 +211,7 @@ Result<int> set_maintenance(AdminConnection& admin, const Arguments& arguments) 
 Result<int> remove_server(AdminConnection& admin, const Arguments& arguments) {
   wire::ManagerRequest request;
   request.mutable_remove_server()->set_server(arguments.server);
-  SEAMFS_RETURN_IF_ERROR(admin.call_with_retries(request));
-  return 0;
+  return apply_change(admin, request);
 }
 
 Result<int> start_scrub(AdminConnection& admin, const Arguments& /*arguments*/) {

@@ -287,7 +287,7 @@ Result<int> preview_accept_loss(AdminConnection& admin, const std::filesystem::p
 Result<int> run_accept_loss(AdminConnection& admin) {
   wire::ManagerRequest request;
   request.mutable_accept_loss();
-  const auto response = admin.call_with_retries(request);
+  const auto response = admin.apply_durable_change(request);
   SEAMFS_RETURN_IF_ERROR(response);
   return print_effect(response->accepted_loss());
 }

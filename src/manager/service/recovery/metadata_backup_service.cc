@@ -28,6 +28,9 @@ void MetadataBackupService::advance_backup() {
     return !state_.context.connections.is_open(entry.first);
   });
   if (saved_revision_ == state_.head.revision()) current_time_ = state_.context.runtime.get_time();
+  if (state_.awaits_any_backup() && count_running_servers() < 2) {
+    state_.confirm_single_backup(durable_revisions_.newest_report.first);
+  }
   if (state_.map.groups.empty()) return;
   // No frame of the replaced backup may be newer than the first consistent one of its successor.
   if (next_backup_ && next_backup_->is_scan_finished()) current_backup_ = std::move(next_backup_);
@@ -72,6 +75,12 @@ void MetadataBackupService::RevisionQuorum::record_revision(ServerId server,
 
 bool MetadataBackupService::is_draining(TargetId target) const {
   return state_.map.targets.at(target).is_draining() && SEAMFS_RULE("M5.drain");
+}
+
+size_t MetadataBackupService::count_running_servers() const {
+  std::set<ServerId> servers;
+  for (const auto& [id, disk] : disks_.list_disks()) servers.insert(get_server_id(id));
+  return servers.size();
 }
 
 std::map<TargetId, DiskClient::Disk> MetadataBackupService::choose_holders() const {

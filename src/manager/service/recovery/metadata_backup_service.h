@@ -44,6 +44,7 @@ class MetadataBackupService {
   };
 
   [[nodiscard]] bool is_draining(TargetId target) const;
+  [[nodiscard]] size_t count_running_servers() const;
   // Chooses draining disks only if the others are too few.
   [[nodiscard]] std::map<TargetId, DiskClient::Disk> choose_holders() const;
   void record_seen_revision(ServerId server, Revision revision, Revision durable_revision);
