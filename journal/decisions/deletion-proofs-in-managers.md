@@ -47,7 +47,7 @@ which positive proof permits it, and what happens if that proof is unreadable, a
 
 | What goes | Proof | If it is unreadable, absent or beyond a bound |
 |---|---|---|
-| etcd's contents | The manager refuses to serve, an operator runs `recover`, and the source is the newest intact one with the disks' key | Without a source it fails. Two missing servers, diverged disks or a conflicting file need `--accept-loss`. **An unidentified disk fails it**, and that flag helps only if no disk has a map |
+| etcd's contents | The manager refuses to serve, an operator runs `recover`, and the source is the newest intact one with the disks' key | Without a source it fails. **A missing member of a group**, diverged disks or a conflicting file need `--accept-loss`. **An unidentified disk fails it**, and that flag helps only if no disk has a map |
 | An inode of the source | A tombstone on a disk with the key | **If the logs that could have it are damaged, the file fails with `EIO`** |
 | The source's trash entries | Their files get names in `lost+found` | **They stay if the source has every restore**. [Details](../bugs/metadata/recovery-revives-the-trash.md) |
 | Sessions | The source may lack a change, and the servers have stopped serving for a session timeout | It waits |
@@ -76,8 +76,6 @@ which positive proof permits it, and what happens if that proof is unreadable, a
 
 These were analysed and not attempted.
 
-- **A recovery without one server** cannot exclude that this server went on with a new one that no present disk knows. No present disk can prove that negative, so the only sound rule is `--accept-loss` for every missing disk.
-  That flag also waives the checks for diverged disks and conflicting files, and would become the habit in the most common recovery. Admitting a server only once two others have saved it would close the case at its source.
 - **A server whose state log cannot be written** still deletes on a tombstone, because deletions must free a full disk. If that holds for all disks, and etcd and all later backups are lost, the file returns without its bytes.
 - **A listing reads no inodes**, so it shows a revived entry of a renamed or trashed file until a call uses the name. Reading them would multiply the cost of each listing by its length.
 - **`recover --from FILE --accept-loss`** after an inexact recovery discards the names since then. The refusal without the flag says so, and the files' bytes go to `lost+found`.

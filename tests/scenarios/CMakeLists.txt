@@ -1,6 +1,8 @@
 seamfs_add_test(scenario_test seamfs_simulation seamfs_api seamfs_admin)
 seamfs_add_rule_test(M5.missing_disks scenario_test
                      MetadataRecoveryTest.MissingDiskThatMayHaveRejoinedItsGroupsIsNamed)
+seamfs_add_rule_test(M5.unknown_server scenario_test
+                     MetadataRecoveryTest.RecoveryWithoutOneKnownAndOneNewServerServesNoOldBytes)
 seamfs_add_rule_test(M3.archive scenario_test LateWitnessTest.LostRevisionIsRecognized)
 seamfs_add_rule_test(M5.damaged_state scenario_test
                      StateLogDamageTest.FileOfALostTombstoneIsNotServedAsEmpty)

@@ -160,7 +160,7 @@ TEST_F(ForeignDiskTest, RecoveryRefusesADiskWithoutAReadableKey) {
     }
     cluster.stop_server(1);
     cluster.run_for(3s);
-    ASSERT_OK(recover_and_reconnect());
+    ASSERT_OK(recover_and_reconnect({.accepts_loss = true}));
     ASSERT_OK(verify_file("survey", index + 1));
   }
 }

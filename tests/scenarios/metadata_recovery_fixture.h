@@ -117,10 +117,11 @@ class MetadataRecoveryTest : public testing::Test {
     return report;
   }
   // Recovers from `backup` after the loss of all newer backups.
-  Result<wire::RecoveryReport> recover_from_file(const std::string& backup) {
+  Result<wire::RecoveryReport> recover_from_file(const std::string& backup,
+                                                 bool accepts_loss = false) {
     cluster.run_for(100ms);
     cluster.remove_backups();
-    auto report = recover_and_reconnect({backup});
+    auto report = recover_and_reconnect({backup, accepts_loss});
     if (report) {
       EXPECT_EQ(report->source(), "the backup file");
     }

@@ -46,8 +46,8 @@ TEST_F(MetadataRecoveryTest, ClientContinuesIfBlankServerRegistersFirst) {
   cluster.run_for(15s);
   for (const size_t index : {1, 2}) cluster.start_server(index);
 
-  ASSERT_OK(run_recovery());
-  cluster.run_for(10s);  // The client replaces its session.
+  ASSERT_OK(run_recovery({.accepts_loss = true}));  // The disk of server 0 is missing.
+  cluster.run_for(10s);                             // The client replaces its session.
   ASSERT_OK(verify_file("survey"));
 }
 
@@ -120,8 +120,8 @@ class WitnessTest : public MetadataRecoveryTest {
     for (size_t index = 0; index < 3; ++index) cluster.stop_server(index, StopMode::kPowerLoss);
     lose_store();
   }
-  void expect_inexact_recovery(const std::string& backup) {
-    const auto report = recover_from_file(backup);
+  void expect_inexact_recovery(const std::string& backup, bool accepts_loss = false) {
+    const auto report = recover_from_file(backup, accepts_loss);
     ASSERT_OK(report);
     ASSERT_EQ(get_error_code(look_up(kRootInode, "directory")), ENOENT);
     EXPECT_FALSE(report->is_exact());
@@ -148,7 +148,7 @@ TEST_F(WitnessTest, ChangeThatOnlyAMissingServerHasStoredIsReportedAsMissing) {
     cluster.get_disk(index).set_hung(false);
     cluster.start_server(index);
   }
-  expect_inexact_recovery(backup);
+  expect_inexact_recovery(backup, /*accepts_loss=*/true);
 }
 
 TEST_F(WitnessTest, ChangeWaitsUntilOneDiskHasStoredItsRevision) {
@@ -534,7 +534,7 @@ TEST_F(MetadataRecoveryTest, OneMissingDiskIsNamed) {
   const std::string found_name = save_file("survey");
   lose_store();
   cluster.stop_server(1);
-  const auto report = recover_from_file(backup);
+  const auto report = recover_from_file(backup, /*accepts_loss=*/true);
   ASSERT_OK(report);
   EXPECT_THAT(report->missing_targets(), testing::ElementsAre(1));
   ASSERT_OK(verify_found_file(found_name));

@@ -120,7 +120,7 @@ TEST_F(TrashProofTest, RecoveryWithoutOneServerKeepsTheTrash) {
   for (size_t server = 0; server < 4; ++server) cluster.stop_server(server, StopMode::kPowerLoss);
   lose_store();
   for (const size_t server : {1, 2, 3}) cluster.start_server(server);
-  const auto report = recover_and_reconnect();
+  const auto report = recover_and_reconnect({.accepts_loss = true});
   ASSERT_OK(report);
   EXPECT_FALSE(report->is_exact());
   EXPECT_EQ(report->found_file_count(), 0);

@@ -1,13 +1,12 @@
 // A recovery that lacks a server which no present disk knows (M5).
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "scenarios/metadata_recovery_fixture.h"
 
 namespace seamfs::simulation {
 namespace {
 
-// A known issue, which is expected to fail. See journal/decisions/deletion-proofs-in-managers.md.
 TEST_F(MetadataRecoveryTest, RecoveryWithoutOneKnownAndOneNewServerServesNoOldBytes) {
   save_file("survey", 1);
   cluster.run_for(5s);
@@ -18,8 +17,17 @@ TEST_F(MetadataRecoveryTest, RecoveryWithoutOneKnownAndOneNewServerServesNoOldBy
   for (const size_t server : {0, 3}) cluster.stop_server(server);
   lose_store();
   for (const size_t server : {1, 2}) cluster.start_server(server);
-  const bool serves_old_bytes = recover_and_reconnect() && verify_file("survey", 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_old_bytes), "serves_old_bytes");
+  const auto refusal = run_recovery();
+  ASSERT_EQ(get_error_code(refusal), ENXIO);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("missing: disk 0 of server-0."));
+  // Its map names the new server.
+  cluster.start_server(0);
+  cluster.run_for(3s);
+  EXPECT_EQ(get_error_code(run_recovery()), ENXIO);
+  cluster.start_server(3);
+  cluster.run_for(3s);
+  ASSERT_OK(recover_and_reconnect());
+  ASSERT_OK(verify_file("survey", 2));
 }
 
 }  // namespace

@@ -10,5 +10,5 @@
 - **Fix.** Once an in-sync member is missing, every missing disk that is not removed counts. Failed disks alone still need no
   `--accept-loss`: without a missing member, no group can have continued unseen.
 - **Test.** `MetadataRecoveryTest.MissingDiskThatMayHaveRejoinedItsGroupsIsNamed`.
-- **Limit.** A server that no present map lists cannot be counted.
+- **Limit.** A server that no present map lists cannot be counted, so [one missing server now suffices](recovery-without-an-unknown-server.md).
 - **Cost.** A recovery with one missing server needs `--accept-loss` if another server has a failed disk that was never removed.

@@ -13,7 +13,6 @@ A named test is a strict expected failure, unless its limit is stated. The other
 | The path from one primary to one client carries 500 kbit/s or less | That client's reads take minutes, because only a broken path is bypassed | `SlowPathFromOnePrimaryIsBypassed` |
 | A paused manager resumes just as an old and a lagging etcd member have formed a quorum | In about one run of 100, etcd did not start again | `test_only_current_etcd_member_starts_with_its_removal_in_its_log` |
 | Two old etcd disks complete an interrupted cold start | The real ones are kept, but service is refused until `recover` | `RecoversAfterOldDisksCommitAnAbandonedSkip` |
-| `recover` runs without one known server and one that no present disk knows | Groups serve older copies | `RecoveryWithoutOneKnownAndOneNewServerServesNoOldBytes` |
 | Damage in etcd revives the entry of a renamed file | A listing shows the old name | `ListingOmitsTheOldNameBeforeAnyCallUsesIt` |
 | Two managers refuse service or wait 10 minutes for servers while the third is off | The third cannot replace either of them until it has run beside both | `RemovedMemberReplacesAnotherOne` |
 | No unreserved space is left, the managers are absent, and many small reserved files are written without stripes | `ENOSPC` until the managers return | `ManySmallReservationsHoldWithoutManagers` |

@@ -152,6 +152,7 @@ Status Recovery::check_source() {
   const ClusterMap map = inventory_.find_newest_map(*image_);
   auto missing_disks = inventory_.list_missing_disks(map);
   // A missing member may have copied its groups to any other missing disk, and continued with it.
+  // That includes the disks of a server that has joined later, which no present map names.
   if (!missing_disks.empty() && SEAMFS_RULE("M5.missing_disks")) {
     missing_disks.merge(inventory_.list_missing_targets(map));
   }
@@ -163,7 +164,9 @@ Status Recovery::check_source() {
                                          "use the newer one. With --from and --accept-loss, its "
                                          "names and attributes are discarded",
                                          conflicting_source_name_);
-  if (may_hide_changes(missing_disks) && !request_.accepts_loss()) {
+  const bool may_hide_writes =
+      SEAMFS_RULE("M5.unknown_server") ? !missing_disks.empty() : may_hide_changes(missing_disks);
+  if (may_hide_writes && !request_.accepts_loss()) {
     return make_error(ENXIO,
                       "these disks are missing: {}. Mount them and start their servers. If they "
                       "are lost, repeat the command with --accept-loss{}",
