@@ -41,6 +41,7 @@ class FragmentClient final : private ConnectionHandler {
   void set_access_token_source(std::function<uint64_t(InodeId)> source) {
     access_token_source_ = std::move(source);
   }
+  void set_flush_utilization(float utilization) { feedback_.set_flush_utilization(utilization); }
   void handle_map_change();
   // Closes all connections. No callback runs afterwards.
   void stop();

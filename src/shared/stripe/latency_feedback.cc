@@ -38,7 +38,10 @@ void LatencyFeedback::attach_latencies(TargetId receiver, TimePoint now,
                                        wire::FragmentRequestBatch& batch) {
   const TimePoint min_time = now - kPerformanceReportInterval;
   const auto [put, get] = std::exchange(last_samples_[receiver], {});
-  if (put.time > min_time) batch.set_last_put_latency_us(put.latency / 1us);
+  if (put.time > min_time) {
+    batch.set_last_put_latency_us(put.latency / 1us);
+    batch.set_flush_utilization(flush_utilization_);
+  }
   if (get.time > min_time) batch.set_last_get_latency_us(get.latency / 1us);
   std::erase_if(late_samples_, [&](const auto& entry) {
     const auto& [target, sample] = entry;

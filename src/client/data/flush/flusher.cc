@@ -341,9 +341,12 @@ void Flusher::send_flush(ChunkKey key, Chunk& chunk, ServerQueue& queue) {
   const uint64_t byte_count = kKiB + count_bytes(extents);
   queue.in_flight_bytes += byte_count;
   ++request_count_;
+  utilization_.begin_operation(runtime_.get_time());
+  router_.get_fragment_client().set_flush_utilization(utilization_.get_utilization());
   auto handle_reply = [this, key, batch, byte_count, &queue, &source,
                        extents](const Status& status) mutable {
     queue.in_flight_bytes -= byte_count;
+    utilization_.end_operation(runtime_.get_time());
     auto finish = [this, key, batch, &queue, &source](const Status& result) {
       finish_flush(key, batch, queue, source, result);
     };

@@ -8,6 +8,7 @@
 
 #include "client/data/flush/batch_sender.h"
 #include "client/data/flush/space_waiter.h"
+#include "client/data/flush/utilization_meter.h"
 
 namespace seamfs::client {
 
@@ -131,6 +132,7 @@ class Flusher {
   RequestRouter& router_;
   BatchSender sender_;
   SpaceWaiter space_;
+  UtilizationMeter utilization_;  // Of the flush requests.
   Runtime& runtime_;
   std::pmr::unsynchronized_pool_resource node_pool_;
   std::pmr::map<ChunkKey, Chunk> chunks_{&node_pool_};  // Those with unsaved bytes.
