@@ -35,6 +35,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"inactive_groups", "Groups that this primary does not serve yet."},
     {"scrubs_running", "Scrubs in progress."},
     {"serving_groups", "Groups that this primary serves."},
+    {"stored_groups", "Groups of which the disk has a copy."},
     {"damaged_segments", "Segment files with missing or corrupt bytes that await repair."},
     {"disk_writes_total", "Writes to the log."},
     {"disk_written_bytes_total", "Bytes written to the log."},
