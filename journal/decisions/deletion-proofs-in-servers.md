@@ -8,7 +8,7 @@ Rows marked *fixed* lacked a proof in 0.4.0, and rows marked *open* still do. Th
 
 | Step | Proof | If the proof is absent, unreadable or beyond a bound |
 |---|---|---|
-| `delete_if_surplus` deletes a copy | The group is fully replicated, the copy has no commit inside a gap, and since it became surplus the primary has read all its chunks and has no finding (D8) | The copy stays. With damage, its target is a holder again. A restart or a new primary repeats the proof. [*Fixed*](../bugs/replication/surplus-copy-was-the-only-intact-one.md). *Open:* the two copies are not compared |
+| `delete_if_surplus` deletes a copy | The group is fully replicated, the copy has no commit inside a gap, and since it became surplus the primary has read all its chunks and has no finding (D8) | The copy stays. With damage, its target is a holder again. A restart or a new primary repeats the proof. [*Fixed*](../bugs/replication/surplus-copy-was-the-only-intact-one.md). The primary must also have [each byte of the copy](../bugs/replication/surplus-copy-was-not-compared.md). *Open:* an evicted truncate counts as an explanation |
 | A resync starts | The copy has no commit inside a gap (R7) | The group stops until `accept-loss` |
 | A resync replaces a chunk | The primary has read it with its checksums, and has the bytes of that range | Corrupt bytes become placeholders, and the backup keeps its own. [*Fixed*](../bugs/replication/corrupt-extent-stops-a-rebuild.md): it waited for ever |
 | A resync drops bytes that the primary lacks | A recorded truncate, an abandoned version or an accepted loss (D2) | They stay, with a finding. They are unverified if the truncate or the epoch has left its bounded list. Corrupt ones become placeholders (*fixed*) |
@@ -33,7 +33,7 @@ Rows marked *fixed* lacked a proof in 0.4.0, and rows marked *open* still do. Th
 | The list of findings is full | None needed | It covers more: gaps between ranges, then whole files, then ranges of inodes |
 | A resync resets the backup's findings | It compares everything again, and the primary keeps its own list | |
 | The 256 unrepaired chunks in memory | None needed: they feed only status, and D8 reads the disk | A read or the store's scrub finds the others |
-| A gap is dropped | Every disk that it names has reported no commit inside it | The list grows beyond 16. [*Fixed*](../bugs/replication/seventeenth-recovery-forgets-a-gap.md). *Open:* an old copy of a disk passes for the disk |
+| A gap is dropped | Every disk that it names has reported no commit inside it | The list grows beyond 16. [*Fixed*](../bugs/replication/seventeenth-recovery-forgets-a-gap.md). A [provably old image](../bugs/replication/old-image-counts-as-the-missing-disk.md) does not count |
 | A gap with a conflict is dropped | `accept-loss`, while the conflicting disk is present. The command names the disk that it erases (*fixed*) | The group waits |
 | The oldest end of an epoch, or the oldest truncate, is evicted | None | The eviction is recorded, and older bytes are unverified |
 | A resync resets the copy's commit point | R7 has passed. `commit_before_resync` keeps it for D2 | |
@@ -67,7 +67,15 @@ Rows marked *fixed* lacked a proof in 0.4.0, and rows marked *open* still do. Th
 
 No fix of these was attempted.
 
-- **Comparing a surplus copy** needs a resync that sends no bytes, or a scrub before a member leaves, which delays each drain by a scrub of every group.
-  It matters only for rows that vanish without a checksum error, which D1 is meant to exclude. The same holds for a reference that only an absent backup has.
+- **A reference that only an absent backup has** matters only for rows that vanish without a checksum error, which D1 is meant to exclude.
+- **Evicted truncates.** Without the record, a resync keeps the bytes as unverified and a surplus copy deletes them. Each is wrong for one of two indistinguishable histories.
+  Only an unbounded record, or a truncate that waits for an absent disk, would decide it. A replaced disk may never return, so nothing could end that wait.
+- **Exact findings, and two bad files of one archive,** need a new kind of index row and a partial rebuild of the index. Both end in `EIO` or a wait today.
+- **A finding that a pending truncate will end** fails reads for a while, and returns no wrong byte.
+- **A truncate whose map is lost with etcd.** Backups would have to save the map before they apply it, so the group's later commits would wait for a manager (P10).
+- **Groups of four with two old disks** equal a clean power loss with one dead server, so only waiting for the fourth disk at every such start would narrow the case.
+- **fsync before a stripe's last fragment** is the [intended trade](../../docs/guarantees.md) of three parity fragments. The loss of three servers is beyond the fault model, and ends in `EIO`.
+- **Bands that every group has lost.** The old and the new clients wait for the same `accept-loss`, so storing known strides earlier only shifts a race.
+  A sound fix puts them into the lease reports, and holds proposals during the grace period. The older clients get `EIO` today, and no wrong byte.
 - **The guess for formats 1 to 3.** Those formats did not record the truncate, so no proof exists. Keeping the bytes as unverified
   [made intact files unreadable](../bugs/replication/upgrade-makes-intact-files-unreadable.md) after an upgrade with one server absent. It needs a command that discards unverified bytes first.

@@ -51,6 +51,15 @@ seamfs_add_rule_test(M11.links scenario_test HardLinkTest.OwnRemovalRevokesTheLe
 seamfs_add_rule_test(M9.open scenario_test ProtectionTest.EmptyFileIsPurgedUnlessItIsOpen)
 seamfs_add_rule_test(M9.collected scenario_test TrashCollectionTest.OverwritesPurgeNothing)
 seamfs_add_rule_test(M9.reclaiming scenario_test TrashCollectionTest.OverwritesPurgeNothing)
+seamfs_add_rule_test(D8.compare scenario_test
+                     LastIntactCopyTest.SurplusCopyRestoresBytesThatNoScrubHasFoundMissing)
+seamfs_add_rule_test(D8.drain scenario_test
+                     LastIntactCopyTest.DrainEndsOnlyWhenItsUniqueBytesAreRestored)
+seamfs_add_rule_test(D8.resync scenario_test
+                     LastIntactCopyTest.CopyWithUniqueBytesIsRetainedUntilItsResyncEnds)
+seamfs_add_rule_test(R7.old_image scenario_test Presence/OldImageTest.StripesStayForTheOriginalDisk/0)
+seamfs_add_rule_test(R8.unassessed scenario_test
+                     MissingDiskTest.DryRunOfAcceptLossWaitsForAPrimaryWithAnOldDisk)
 seamfs_add_rule_test(R7.accepted scenario_test
                      DiskLossTest.DiskThatReturnsAfterAcceptedLossRestoresItsWrites)
 seamfs_add_rule_test(R8.salvage scenario_test

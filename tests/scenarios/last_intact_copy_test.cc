@@ -1,8 +1,7 @@
 // A copy or a finding is deleted only after a proof that nothing is lost with it (D2 to D4, D8).
-#include <gtest/gtest-spi.h>
-
 #include "scenarios/replica_integrity_fixture.h"
 #include "shared/placement/membership.h"
+#include "tools/admin/maintenance.h"
 
 namespace seamfs::simulation {
 namespace {
@@ -33,9 +32,7 @@ class LastIntactCopyTest : public ReplicaIntegrityTest {
   // The scrub does not repair bytes of format 3.
   void report_missing_chunk() {
     migrate_from_format3();
-    for (const TargetId target : {primary, other_backup}) {
-      delete_chunks(target, {kDamagedIndex, kDamagedIndex + 1});
-    }
+    delete_chunk_from_other_members();
     ASSERT_THAT(run_scrub(), ElementsAre(inode));
   }
 
@@ -45,12 +42,30 @@ class LastIntactCopyTest : public ReplicaIntegrityTest {
     cluster.run_for(7s);
   }
 
-  // Keeps the balancer from assigning the group to `backup` again.
-  void start_backup_as_draining() {
+  void drain_backup() {
     wire::ManagerRequest request;
     request.mutable_set_draining()->set_server(backup);
     request.mutable_set_draining()->set_is_draining(true);
     cluster.send_admin_request(request);
+  }
+
+  // Replaces `backup`, whose copy must then be deleted without a resync.
+  void expect_redundant_copy() {
+    ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
+    test_hooks::path_counts.clear();
+    start_backup_as_draining();
+    EXPECT_GT(test_hooks::path_counts["replication.surplus_bytes_absent"], 0);
+    EXPECT_EQ(test_hooks::path_counts["manager.copy_retained"], 0);
+    EXPECT_FALSE(has_copy(backup));
+  }
+
+  void delete_chunk_from_other_members(uint64_t index = kDamagedIndex) {
+    for (const TargetId target : {primary, other_backup}) delete_chunks(target, {index, index + 1});
+  }
+
+  // Keeps the balancer from assigning the group to `backup` again.
+  void start_backup_as_draining() {
+    drain_backup();
     cluster.start_server(backup);
     cluster.run_for(30s);
   }
@@ -105,16 +120,130 @@ TEST_F(LastIntactCopyTest, SurplusCopyOfAnIntactGroupIsDeletedWithoutAResync) {
   EXPECT_EQ(test_hooks::path_counts["manager.copy_retained"], 0);
 }
 
-// A known issue, which is expected to fail. See journal/decisions/deletion-proofs-in-servers.md.
-TEST_F(LastIntactCopyTest, SurplusCopyWithBytesThatNoScrubHasFoundMissingStays) {
+TEST_F(LastIntactCopyTest, SurplusCopyRestoresBytesThatNoScrubHasFoundMissing) {
   cluster.stop_server(backup);
-  for (const TargetId target : {primary, other_backup}) {
-    delete_chunks(target, {kDamagedIndex, kDamagedIndex + 1});
-  }
+  delete_chunk_from_other_members();
   ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
   start_backup_as_draining();
-  const bool has_saved_bytes = has_copy(backup) || verify_damaged_range();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_saved_bytes), "has_saved_bytes");
+  ASSERT_OK(verify_damaged_range());
+  EXPECT_FALSE(has_copy(backup));
+  ASSERT_OK(check_replicas(cluster));
+}
+
+TEST_F(LastIntactCopyTest, SurplusCopyWithAMissedWriteKeepsItsBytesUnreadable) {
+  cluster.stop_server(backup);
+  delete_chunk_from_other_members();
+  ASSERT_OK(save_range(file, get_range(0, kInlineBytes), 2));
+  ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
+  start_backup_as_draining();
+  EXPECT_THAT(get_group().retained_targets(), ElementsAre(backup));
+  EXPECT_THAT(list_inconsistent_inodes(), ElementsAre(inode));
+  EXPECT_EQ(get_read_error(), EIO);
+  ASSERT_OK(save_range(file, damaged_range, 2));
+  EXPECT_THAT(run_scrub(), IsEmpty());
+  EXPECT_TRUE(cluster.run_until([this] { return !has_copy(backup); }, 30s));
+}
+
+TEST_F(LastIntactCopyTest, DrainEndsOnlyWhenItsUniqueBytesAreRestored) {
+  delete_chunk_from_other_members();
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_surplus_ranges);
+  });
+  const auto is_drained = [this] {
+    return is_drain_complete(assess_health(administrator.get_status()), {backup}).value_or(false);
+  };
+  drain_backup();
+  cluster.run_for(30s);
+  ASSERT_FALSE(is_holder(get_group(), backup));
+  EXPECT_FALSE(is_drained());
+  cluster.get_fabric().release_messages(hold);
+  cluster.run_for(30s);
+  ASSERT_TRUE(is_drained());
+  cluster.stop_server(backup);
+  ASSERT_OK(verify_damaged_range());
+}
+
+TEST_F(LastIntactCopyTest, CopyWithUniqueBytesIsRetainedUntilItsResyncEnds) {
+  delete_chunk_from_other_members();
+  test_hooks::path_counts.clear();
+  drain_backup();
+  ASSERT_TRUE(cluster.run_until([this] { return is_retained(get_group(), backup); }, 30s));
+  const HoldId hold = cluster.get_fabric().hold_messages([](const MessageView& message) {
+    return std::ranges::any_of(message.header.peer_message().batch().messages(),
+                               &wire::GroupMessage::has_difference);
+  });
+  cluster.run_for(5s);
+  cluster.get_fabric().release_messages(hold);
+  cluster.run_for(30s);
+  EXPECT_EQ(test_hooks::path_counts["manager.copy_retained"], 1);
+  ASSERT_OK(verify_damaged_range());
+}
+
+TEST_F(LastIntactCopyTest, ComparisonContinuesAfterEachPageLimit) {
+  // The surplus copy has more extents than a page, and more chunks.
+  constexpr uint64_t kLastIndex = 140;
+  for (uint64_t offset = 0; offset < 10'000; offset += 2) {
+    ASSERT_OK(write_range(file, {kChunkBytes + 1000 + offset, kChunkBytes + 1001 + offset}));
+  }
+  for (uint64_t index = 8; index <= kLastIndex; ++index) {
+    ASSERT_OK(write_range(file, get_range(index, kInlineBytes)));
+  }
+  ASSERT_OK(save_range(file, {kChunkBytes / 2, kChunkBytes / 2 + 20'000}));
+  cluster.run_for(7s);
+  cluster.stop_server(backup);
+  // The primary has more extents than a reply in one range of it.
+  for (uint64_t offset = 0; offset < 20'000; offset += 2) {
+    ASSERT_OK(write_range(file, {kChunkBytes / 2 + offset, kChunkBytes / 2 + offset + 1}, 2));
+  }
+  ASSERT_OK(file.sync());
+  ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
+  for (const TargetId target : list_holders(get_group())) {
+    delete_chunks(target, {kLastIndex, kLastIndex + 1});
+  }
+  uint64_t partial_reply_count = 0;
+  cluster.add_message_observer([&partial_reply_count](const MessageView& message) {
+    for (const wire::GroupMessage& item : message.header.peer_message().batch().messages()) {
+      if (item.absent_ranges().end_inode() != 0) ++partial_reply_count;
+    }
+  });
+  test_hooks::path_counts.clear();
+  start_backup_as_draining();
+  EXPECT_GT(partial_reply_count, 0);
+  EXPECT_EQ(test_hooks::path_counts["replication.surplus_bytes_absent"], 1);
+  EXPECT_EQ(get_error_code(open_reader().read(get_range(kLastIndex, kInlineBytes))), EIO);
+}
+
+TEST_F(LastIntactCopyTest, MissedTruncateExplainsTheBytesOfASurplusCopy) {
+  cluster.stop_server(backup);
+  ASSERT_OK(file.truncate(damaged_range.begin + 10));
+  ASSERT_OK(save_range(file, get_range(5, 10), 2));
+  expect_redundant_copy();
+}
+
+TEST_F(LastIntactCopyTest, EvictedTruncateExplainsTheBytesOfASurplusCopy) {
+  cluster.stop_server(backup);
+  ASSERT_NO_FATAL_FAILURE(wait_for_replacement_of_backup());
+  for (uint64_t index = 1; index < 140; ++index) {
+    ASSERT_OK(save_range(file, {index * 200, index * 200 + 10}));
+    ASSERT_OK(file.truncate(index == 1 ? 10 : index * 200 + 5));
+  }
+  expect_redundant_copy();
+}
+
+TEST_F(LastIntactCopyTest, FailoverExplainsAnAbandonedWriteOfASurplusCopy) {
+  backup = primary;
+  const HoldId hold = cluster.get_fabric().hold_messages([this](const MessageView& message) {
+    return message.source == get_server_name(backup) && message.header.peer_message().has_batch();
+  });
+  ASSERT_OK(write_range(file, get_range(9, kInlineBytes)));
+  const auto sync = file.start_sync();
+  cluster.run_for(100ms);
+  cluster.stop_client(0);
+  cluster.stop_server(backup, StopMode::kPowerLoss);
+  cluster.run_for(5s);
+  cluster.get_fabric().release_messages(hold);
+  expect_redundant_copy();
 }
 
 TEST_F(LastIntactCopyTest, FindingOutlastsTheReplacementOfItsSource) {

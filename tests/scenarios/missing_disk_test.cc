@@ -15,8 +15,10 @@ using testing::IsEmpty;
 
 class MissingDiskTest : public StripeRepairTest {
  protected:
-  // Appends 100 bytes, which afterwards only the stopped `missing_target` has.
-  void recover_without_last_write() {
+  // Appends `byte_count` bytes, which afterwards only the stopped `missing_target` has. That server
+  // takes part in the recovery if it has a `substitute` for its disk.
+  void recover_without_last_write(uint64_t byte_count = 100,
+                                  const DiskImage* substitute = nullptr) {
     const auto targets = file->get_group(0).targets();
     running_targets = {targets[0], targets[1]};
     missing_target = targets[2];
@@ -26,12 +28,14 @@ class MissingDiskTest : public StripeRepairTest {
     const HoldId hold = cluster->get_fabric().hold_messages([](const MessageView& message) {
       return message.header.manager_request().has_group_report();
     });
-    ASSERT_OK(save_range(*file, {file_size, file_size + 100}));
-    file_size += 100;
+    ASSERT_OK(save_range(*file, {file_size, file_size + byte_count}));
+    file_size += byte_count;
     cluster->run_for(400ms);
     for (const TargetId target : targets) cluster->stop_server(target);
     for (size_t index = 0; index < kManagerCount; ++index) cluster->start_manager(index);
     cluster->get_fabric().release_messages(hold);
+    original_disk = cluster->get_disk(missing_target).get_image();
+    if (substitute != nullptr) swap_disk(missing_target, *substitute);
     for (const int index : {0, 1}) swap_disk(targets[index], images.at(index));
     cluster->run_for(5s);
   }
@@ -86,7 +90,87 @@ class MissingDiskTest : public StripeRepairTest {
 
   std::vector<TargetId> running_targets;
   TargetId missing_target = 0;
+  DiskImage original_disk;  // Of `missing_target`.
 };
+
+// The parameter is true if the old image is present during the recovery.
+class OldImageTest : public MissingDiskTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster(4, /*batch_count=*/1);
+    cluster->run_for(1s);
+    const DiskImage old_image = cluster->get_disk(file->get_group(0).targets(2)).get_image();
+    ASSERT_OK(save_range(*file, {0, 10}));
+    ASSERT_NO_FATAL_FAILURE(
+        recover_without_last_write(kBatchBytes, GetParam() ? &old_image : nullptr));
+    if (!GetParam()) swap_disk(missing_target, old_image);
+    ASSERT_TRUE(cluster->wait_for_full_replication());
+  }
+
+  void restore_original_disk() {
+    cluster->stop_server(missing_target);
+    cluster->get_disk(missing_target).restore_image(original_disk);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Presence, OldImageTest, testing::Bool());
+
+TEST_P(OldImageTest, StripesStayForTheOriginalDisk) {
+  cluster->run_for(600s);
+  restore_original_disk();
+  expect_restored_file();
+}
+
+TEST_P(OldImageTest, OriginalDiskStopsTheGroupAfterManyRecoveries) {
+  for (uint64_t index = 0; index < 20; ++index) {
+    ASSERT_OK(save_range(*file, {index, index + 1}));
+    cluster->run_for(1s);
+    for (size_t server = 0; server < 4; ++server) cluster->start_server(server);
+    cluster->run_for(3s);
+  }
+  restore_original_disk();
+  EXPECT_THAT(start_missing_server().discarded_targets(), ElementsAre(missing_target));
+}
+
+TEST_P(OldImageTest, AcceptLossEndsTheRetention) {
+  const auto is_retained = [this] {
+    const wire::Group group = file->get_group(0);
+    return std::ranges::any_of(group.gaps(), std::bind_front(retains_stripes, group));
+  };
+  cluster->run_for(5s);
+  EXPECT_TRUE(is_retained());
+  ASSERT_TRUE(administrator->accept_loss());
+  cluster->run_for(1s);
+  EXPECT_FALSE(is_retained());
+}
+
+TEST_F(MissingDiskTest, DryRunOfAcceptLossWaitsForAPrimaryWithAnOldDisk) {
+  start_cluster(3, /*batch_count=*/0);
+  ASSERT_OK(save_range(*file, {0, 10}));
+  cluster->run_for(1s);
+  const std::array images{cluster->get_disk(0).get_image(), cluster->get_disk(1).get_image()};
+  ASSERT_OK(save_range(*file, {10, 20}));
+  cluster->run_for(7s);
+  cluster->stop_server(2);
+  cluster->run_for(7s);
+  const HoldId hold = cluster->get_fabric().hold_messages([](const MessageView& message) {
+    return message.header.manager_request().has_group_report();
+  });
+  const Revision revision = get_map().revision;
+  for (const size_t index : {0, 1}) cluster->stop_server(index);
+  for (const size_t index : {0, 1}) swap_disk(index, images.at(index));
+  ASSERT_TRUE(cluster->run_until([&] {
+    return std::ranges::all_of(get_map().groups, [revision](const auto& entry) {
+      return entry.second.lease_epoch() > revision;
+    });
+  }));
+  EXPECT_THAT(find_pending_assessment(administrator->get_status()),
+              testing::Optional(HasSubstr("not all servers have described")));
+  cluster->get_fabric().release_messages(hold);
+  cluster->run_for(2s);
+  EXPECT_THAT(administrator->list_waiting_groups(), testing::Not(IsEmpty()));
+  EXPECT_FALSE(administrator->get_status().has_unassessed_group());
+}
 
 TEST_F(MissingDiskTest, DiskThatReturnsAfterManyRecoveriesStopsTheGroup) {
   start_cluster(3, /*batch_count=*/0);

@@ -8,4 +8,4 @@
 - **Rejected.** Merging the oldest gaps: a disk that was merely absent between them would stop its group.
 - **Test.** `MissingDiskTest.DiskThatReturnsAfterManyRecoveriesStopsTheGroup`, with the rule `R7.missing_disk`, and `HistoryGapTest`.
 - **Cost.** A group keeps one gap for each disk that was missing at one of its restarts and never returned.
-- **Limit.** An old copy of a disk has the disk's ID, and so counts as its return. The gap that would expose the newer original can then be dropped after 16 more recoveries.
+- **Later.** An [old image of the disk](old-image-counts-as-the-missing-disk.md) still counted as its return.

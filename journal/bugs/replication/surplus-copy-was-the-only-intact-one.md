@@ -13,4 +13,4 @@
 - **Failed attempt.** A retained copy first rejoined by the tail. One that lacked bytes itself then kept the finding, and so itself, alive. It now gets a resync.
 - **Test.** `LastIntactCopyTest.SurplusCopy…`, with the rules `D8.read` and `D8.findings`.
 - **Cost.** Each move reads the group's index and inline bytes once more on the primary, and changes the map twice more.
-- **Limit.** The surplus copy is not compared. A difference without a checksum error that no scrub has found does not protect it.
+- **Later.** The surplus copy is [also compared](surplus-copy-was-not-compared.md).

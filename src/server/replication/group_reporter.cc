@@ -16,6 +16,7 @@ void GroupReporter::send_report_if_due(const std::map<GroupId, Replica>& replica
   wire::GroupReport& report = *request.mutable_group_report();
   report.set_revision(context_.map.revision);
   report.set_incarnation(context_.self.incarnation);
+  const DiskId disk_id = context_.map.targets.at(context_.target).disk_id();
   for (const auto& [id, replica] : replicas) {
     const PrimaryReplica* primary = replica.get_primary_role();
     if (primary != nullptr) {
@@ -27,7 +28,10 @@ void GroupReporter::send_report_if_due(const std::map<GroupId, Replica>& replica
     CopyState state = replica.get_log().get_state();
     state.has_corrupt_chunk = primary != nullptr && primary->is_blocked_by_damage();
     const wire::Group& view = replica.get_view();
-    if (!context_.map.is_fully_replicated(view) || has_lost_history(view, state)) {
+    // Unlike the view, the map also has the changes of gaps within an epoch.
+    const auto group = context_.map.groups.find(id);
+    if (!context_.map.is_fully_replicated(view) || has_lost_history(view, state) ||
+        (group != context_.map.groups.end() && awaits_disk(group->second, disk_id))) {
       wire::GroupReport::Copy& copy = *report.add_copies();
       copy.set_group(id);
       encode_copy_state(state, copy.mutable_state());
@@ -36,6 +40,7 @@ void GroupReporter::send_report_if_due(const std::map<GroupId, Replica>& replica
       wire::GroupReport::SurplusCopy& copy = *report.add_surplus_copies();
       copy.set_group(id);
       copy.set_revision(replica.get_surplus_revision());
+      copy.set_has_unique_bytes(replica.has_surplus_verdict(SurplusComparer::Verdict::kUnique));
     }
   }
   context_.send_to_manager(std::move(request));

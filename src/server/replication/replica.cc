@@ -13,8 +13,11 @@ bool Replica::update_view(const wire::Group& group) {
   view_ = group;
   if (is_holder(group, context_.target)) {
     surplus_revision_ = 0;
-  } else if (surplus_revision_ == 0) {
+    surplus_comparer_.reset();
+  } else if (surplus_revision_ == 0 || !has_same_primary) {
+    // The primary that has the bytes must also be the one that has read them from its disk.
     surplus_revision_ = std::max(context_.map.revision, group.epoch());
+    surplus_comparer_ = std::make_unique<SurplusComparer>(context_, log_, view_);
   }
   if (has_same_primary) {
     if (primary_replica_) primary_replica_->set_group(group);

@@ -4,6 +4,7 @@
 
 #include "server/replication/commit/backup_replica.h"
 #include "server/replication/commit/primary_replica.h"
+#include "server/replication/repair/surplus_comparer.h"
 
 namespace seamfs::replication {
 
@@ -31,6 +32,11 @@ class Replica {
   // These return null if this target does not have the role.
   [[nodiscard]] PrimaryReplica* get_primary_role() const { return primary_replica_.get(); }
   [[nodiscard]] BackupReplica* get_backup_role() const { return backup_.get(); }
+  // Returns null if this target is a holder.
+  [[nodiscard]] SurplusComparer* get_surplus_comparer() const { return surplus_comparer_.get(); }
+  [[nodiscard]] bool has_surplus_verdict(SurplusComparer::Verdict verdict) const {
+    return surplus_comparer_ && surplus_comparer_->get_verdict() == verdict;
+  }
 
  private:
   void handle_attach(const Route& route, const wire::Attach& attach);
@@ -44,6 +50,7 @@ class Replica {
   TimePoint handover_deadline_ = TimePoint::min();  // See has_served_recently().
   std::unique_ptr<PrimaryReplica> primary_replica_;
   std::unique_ptr<BackupReplica> backup_;
+  std::unique_ptr<SurplusComparer> surplus_comparer_;
 };
 
 }  // namespace seamfs::replication

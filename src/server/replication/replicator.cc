@@ -56,13 +56,16 @@ class ReplicaTable {
 
   void apply_map() {
     PeerTable peers;
+    PeerTable data_peers;  // Also the primaries of the surplus copies.
     bool has_stepped_down = false;
     for (const auto& [id, group] : context_.map.groups) {
       const bool is_held = is_holder(group, context_.target);
       if (!is_held && !replicas_.contains(id)) continue;
       has_stepped_down |= get_replica(id).update_view(group);
       if (!is_held) {
-        delete_if_surplus(id);
+        if (!delete_if_surplus(id) && group.lease_epoch() != 0) {
+          data_peers[group.primary()] = &context_.map.targets.at(group.primary());
+        }
         continue;
       }
       for (const TargetId target : list_holders(group)) {
@@ -71,7 +74,8 @@ class ReplicaTable {
     }
     monitor_.set_applied_revision(context_.map.revision);
     monitor_.set_peers(peers);
-    channels_.set_peers(peers);
+    data_peers.insert(peers.begin(), peers.end());
+    channels_.set_peers(data_peers);
     if (has_stepped_down) {
       for (const auto& [target, description] : peers) monitor_.send_heartbeat(target);
     }
@@ -109,6 +113,7 @@ class ReplicaTable {
       }
     }
     for (const InodeId inode : repairer_.list_unrepaired_inodes()) report.add_corrupt_inodes(inode);
+    statistics.set_stored_groups(replicas_.size());
     statistics.set_serving_groups(serving_count);
     statistics.set_inactive_groups(inactive_count);
     statistics.set_resync_bytes_total(context_.resync_bytes_total);
@@ -139,23 +144,46 @@ class ReplicaTable {
     return primary != nullptr && primary->can_adopt_version(version);
   }
 
-  void delete_if_surplus(GroupId group) {
+  // Returns false if the copy stays.
+  bool delete_if_surplus(GroupId group) {
     const Replica& replica = replicas_.at(group);
+    if (!replica.has_surplus_verdict(SurplusComparer::Verdict::kRedundant)) return false;
     const wire::Group& view = replica.get_view();
-    if (is_holder(view, context_.target) || !context_.map.is_fully_replicated(view) ||
+    const auto entry = context_.map.groups.find(group);
+    if (entry == context_.map.groups.end() || !context_.map.is_fully_replicated(view) ||
         has_lost_history(view, replica.get_log().get_state()) ||
-        context_.map.groups.at(group).verified_revision() < replica.get_surplus_revision()) {
-      return;
+        entry->second.verified_revision() < replica.get_surplus_revision() ||
+        awaits_disk(entry->second, context_.map.targets.at(context_.target).disk_id())) {
+      return false;
     }
     SEAMFS_COVER("replication.group_deleted");
     spdlog::info("target={} deletes its copy of group={}", context_.target, group);
     replicas_.erase(group);
     context_.store.delete_group(group, [] {});
+    return true;
+  }
+
+  void advance_surplus_copies() {
+    for (auto next = replicas_.begin(); next != replicas_.end();) {
+      const auto& [group, replica] = *next++;
+      SurplusComparer* comparer = replica.get_surplus_comparer();
+      if (comparer != nullptr && !delete_if_surplus(group)) comparer->resume_comparison();
+    }
+  }
+
+  const wire::GroupHistory* find_served_history(GroupId group) {
+    PrimaryReplica* primary = find_primary(group);
+    if (primary == nullptr || !primary->is_serving()) return nullptr;
+    return &replicas_.at(group).get_log().get_history();
   }
 
   Status handle_request(TargetId sender, const Route& route, const wire::GroupMessage& request,
                         MessagePayload payload) {
     if (request.has_fetch()) return repairer_.handle_fetch(route, request);
+    if (request.has_surplus_ranges()) {
+      return answer_surplus_ranges(context_, route, request.surplus_ranges(),
+                                   [this, route] { return find_served_history(route.group); });
+    }
     if (request.has_entry() && !request.extents().empty()) resync_scheduler_.record_client_load();
     // The primary's map may be ahead of this target's.
     if (request.has_attach() && !replicas_.contains(route.group)) {
@@ -178,9 +206,13 @@ class ReplicaTable {
     if (reply.has_fetched_version()) {
       return repairer_.handle_fetch_reply(route, reply, std::move(payload));
     }
-    PrimaryReplica* primary = find_primary(route.group);
-    if (primary == nullptr) return {};
-    return primary->handle_reply(sender, route, reply, std::move(payload));
+    const auto replica = replicas_.find(route.group);
+    if (replica == replicas_.end()) return {};
+    if (PrimaryReplica* primary = replica->second.get_primary_role()) {
+      return primary->handle_reply(sender, route, reply, std::move(payload));
+    }
+    SurplusComparer* comparer = replica->second.get_surplus_comparer();
+    return comparer != nullptr ? comparer->handle_reply(route, reply) : Status();
   }
 
   void detach_backups(TargetId target) {
@@ -226,6 +258,7 @@ class ReplicaTable {
       if (BackupReplica* backup = replica.get_backup_role()) backup->check_space();
       replica.save_commit_point();
     }
+    advance_surplus_copies();
     reporter_.send_report_if_due(replicas_);
   }
 
@@ -326,7 +359,8 @@ class ReplicatorImplementation final : public Replicator {
   }
 
   void fill_report(wire::TargetReport& report) const override {
-    if (table_) table_->fill_report(report);
+    if (table_) return table_->fill_report(report);
+    report.mutable_statistics()->set_stored_groups(dependencies_.store.list_groups().size());
   }
 
  private:

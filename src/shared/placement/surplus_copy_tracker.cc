@@ -40,7 +40,7 @@ std::vector<wire::Group> SurplusCopyTracker::handle_report(const ClusterMap& map
   for (const wire::GroupReport::SurplusCopy& copy : report.surplus_copies()) {
     const auto found = map.groups.find(copy.group());
     if (found == map.groups.end() || is_holder(found->second, sender)) continue;
-    const bool is_damaged = damaged_groups_.contains(copy.group());
+    const bool is_damaged = copy.has_unique_bytes() || damaged_groups_.contains(copy.group());
     if (!is_damaged && found->second.verification_revision() >= copy.revision()) continue;
     wire::Group& group = changes.emplace_back(found->second);
     group.set_verification_revision(revision);

@@ -134,9 +134,10 @@ void assess_server(ServerHealth& server, Health& health) {
     assess_slowness(slowness, slowness.resource() == wire::Slowness::DISK ? disk_name : name,
                     health);
   }
-  server.state =
-      get_state(is_up, is_out, is_draining, is_slow,
-                server.group_count + server.stripe_set_count != 0 || health.lacks_backup_copies);
+  server.state = get_state(
+      is_up, is_out, is_draining, is_slow,
+      server.group_count + server.stripe_set_count + server.statistics.stored_groups() != 0 ||
+          health.lacks_backup_copies);
   if (server.state == "down" && !is_draining) {
     const bool is_awaited = std::ranges::any_of(server.disks, &DiskHealth::is_awaited);
     health.problems.push_back(fmt::format("{} is down. Read its log and restart it. {}", name,
@@ -202,7 +203,8 @@ Health assess_health(const wire::ClusterStatus& status) {
     const wire::Target& target = disk.target;
     disk.state =
         get_state(target.is_up(), target.is_out(), target.is_draining(), target.has_slowness(),
-                  disk.group_count + disk.stripe_set_count != 0 || health.lacks_backup_copies);
+                  disk.group_count + disk.stripe_set_count + disk.statistics.stored_groups() != 0 ||
+                      health.lacks_backup_copies);
     health.servers[get_server_id(id)].disks.push_back(std::move(disk));
   }
   for (auto& [id, server] : health.servers) assess_server(server, health);

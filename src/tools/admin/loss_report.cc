@@ -151,7 +151,20 @@ int print_effect(const wire::AcceptLossReply& effect) {
   return is_complete ? 0 : 1;
 }
 
-// Returns why `status` may lack a loss that the command would accept a moment later.
+// Waits as long as the command itself. The result may still have a pending assessment.
+Result<wire::ClusterStatus> wait_for_assessment(AdminConnection& admin) {
+  const auto deadline = std::chrono::steady_clock::now() + AdminConnection::kRetryTimeout;
+  for (;; std::this_thread::sleep_for(AdminConnection::kRetryInterval)) {
+    auto status = admin.get_status();
+    if (!status || !find_pending_assessment(*status) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return status;
+    }
+  }
+}
+
+}  // namespace
+
 std::optional<std::string> find_pending_assessment(const wire::ClusterStatus& status) {
   if (!status.silent_servers().empty()) {
     return fmt::format("server-{} is silent, but does not count as down", status.silent_servers(0));
@@ -161,6 +174,9 @@ std::optional<std::string> find_pending_assessment(const wire::ClusterStatus& st
   // Only a serving manager lists the directories.
   if (map.groups.empty() || status.target_directories().empty()) {
     return "the manager does not serve yet";
+  }
+  if (status.has_unassessed_group()) {
+    return fmt::format("not all servers have described group {} yet", status.unassessed_group());
   }
   std::set<GroupId> waiting_groups;
   for (const auto& group : status.waiting_groups()) waiting_groups.insert(group.group());
@@ -178,20 +194,6 @@ std::optional<std::string> find_pending_assessment(const wire::ClusterStatus& st
   }
   return std::nullopt;
 }
-
-// Waits as long as the command itself. The result may still have a pending assessment.
-Result<wire::ClusterStatus> wait_for_assessment(AdminConnection& admin) {
-  const auto deadline = std::chrono::steady_clock::now() + AdminConnection::kRetryTimeout;
-  for (;; std::this_thread::sleep_for(AdminConnection::kRetryInterval)) {
-    auto status = admin.get_status();
-    if (!status || !find_pending_assessment(*status) ||
-        std::chrono::steady_clock::now() >= deadline) {
-      return status;
-    }
-  }
-}
-
-}  // namespace
 
 std::string describe_disk(const wire::ClusterStatus& status, const Disk& disk) {
   const auto& directories = status.target_directories();

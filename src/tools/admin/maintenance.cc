@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "shared/cluster/cluster_map.h"
+#include "shared/common/test_hooks.h"
 
 namespace seamfs {
 
@@ -67,11 +68,14 @@ Status check_drain(const Health& health, const std::set<TargetId>& new_targets) 
 
 Result<bool> is_drain_complete(const Health& health, const std::set<TargetId>& targets) {
   size_t draining_count = 0;
+  bool may_have_copies = false;
   size_t membership_count = 0;
   for (const auto& [id, server] : health.servers) {
     for (const DiskHealth& disk : server.disks) {
       if (!targets.contains(disk.target.id()) || !disk.target.is_draining()) continue;
       ++draining_count;
+      // A surplus copy may have the only instance of saved bytes until it is deleted (D8).
+      may_have_copies |= disk.statistics.stored_groups() != 0 || health.silent_servers.contains(id);
       membership_count += disk.group_count + disk.stripe_set_count;
     }
   }
@@ -80,7 +84,10 @@ Result<bool> is_drain_complete(const Health& health, const std::set<TargetId>& t
                       "the manager no longer knows of this drain: do not stop the server, and run "
                       "`seamfs status`");
   }
-  if (membership_count == 0) return health.is_serving && !health.lacks_backup_copies;
+  if (membership_count == 0) {
+    return health.is_serving && !health.lacks_backup_copies &&
+           (!may_have_copies || !SEAMFS_RULE("D8.drain"));
+  }
   SEAMFS_RETURN_IF_ERROR(check_drain(health));
   return false;
 }
@@ -132,8 +139,9 @@ void assess_maintenance(Health& health) {
     }
     if (server.state == "draining" && server.group_count + server.stripe_set_count == 0) {
       health.notes.push_back(fmt::format(
-          "server-{} is drained once the other servers have {} copies of the metadata backup.", id,
-          kReplicaCount));
+          "server-{} is drained once its {} former groups are fully replicated and compared with "
+          "its copies, and the other servers have {} copies of the metadata backup.",
+          id, server.statistics.stored_groups(), kReplicaCount));
     }
     if (entry.maintenance_end_s() != 0) {
       health.notes.push_back(

@@ -32,9 +32,43 @@ TEST(HistoryGapTest, GapStaysUntilItsAbandonedDiskHasReturned) {
   abandon_absent_disks(*group.mutable_gaps(0));
   add_recoveries(group);
   EXPECT_TRUE(has_lost_history(group, kMissingCopy));
-  EXPECT_TRUE(remove_missing_disk(group, 102));
+  EXPECT_TRUE(record_returned_disk(group, 102, {}));
   add_recoveries(group);
   EXPECT_FALSE(has_lost_history(group, kMissingCopy));
+}
+
+TEST(HistoryGapTest, OnlyACommitOfAllMembersProvesAnOldImage) {
+  for (const uint32_t max_lagging_count : {0, 1}) {
+    wire::Group previous;
+    previous.add_in_sync()->set_disk_id(102);
+    previous.set_max_lagging_count(max_lagging_count);
+    encode_version({5, 3}, previous.mutable_committed_version());
+    wire::Group group;
+    add_history_gap(
+        group, previous,
+        make_history_gap({.data_version = {5, 3}, .replicated_version = {5, 2}}, 7, previous));
+    EXPECT_TRUE(has_unrecorded_old_image(group, 102, {.version = {5, 1}}));
+    EXPECT_EQ(has_unrecorded_old_image(group, 102, {.version = {5, 2}}), max_lagging_count == 0);
+    EXPECT_FALSE(has_unrecorded_old_image(group, 102, {.version = {5, 3}}));
+  }
+}
+
+TEST(HistoryGapTest, MergedGapKeepsOldImagesAndTheLowerBound) {
+  wire::Group group;
+  for (const uint64_t disk_id : {102, 103}) group.add_in_sync()->set_disk_id(disk_id);
+  wire::Group previous = group;
+  group.clear_in_sync();
+  add_history_gap(group, previous,
+                  make_history_gap({.data_version = {5, 3}, .replicated_version = {5, 2}}, 7));
+  EXPECT_TRUE(record_returned_disk(group, 102, {.version = {5, 1}}));
+  EXPECT_FALSE(record_returned_disk(group, 102, {.version = {7, 0}}));
+  group.add_in_sync()->set_disk_id(102);
+  previous = group;
+  add_history_gap(group, previous,
+                  make_history_gap({.data_version = {5, 3}, .replicated_version = {7, 0}}, 9));
+  EXPECT_TRUE(record_returned_disk(group, 103, {.version = {5, 2}}));
+  ASSERT_EQ(group.gaps_size(), 1);
+  EXPECT_THAT(list_missing_disks(group.gaps(0)), ElementsAre(102));
 }
 
 TEST(HistoryGapTest, GapOfADiskOfFormat1StaysAndBlocksNothing) {

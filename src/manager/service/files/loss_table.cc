@@ -32,10 +32,20 @@ std::set<std::pair<uint64_t, GroupId>> list_absent_disks(const ClusterMap& map) 
   std::set<std::pair<uint64_t, GroupId>> disks;
   for (const auto& [id, group] : map.groups) {
     for (const wire::HistoryGap& gap : group.gaps()) {
-      for (const uint64_t disk_id : list_missing_disks(gap)) disks.emplace(disk_id, id);
+      for (const uint64_t disk_id : list_missing_disks(gap)) {
+        if (awaits_disk(group, disk_id)) disks.emplace(disk_id, id);
+      }
     }
   }
   return disks;
+}
+
+std::optional<GroupId> find_unassessed_group(const ClusterMap& map,
+                                             const std::map<GroupId, CopyTable>& degraded_copies) {
+  for (const auto& [id, group] : map.groups) {
+    if (!degraded_copies.contains(id) && !map.is_fully_replicated(group)) return id;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -91,9 +101,13 @@ void LossTable::record_present_disk(TargetId sender, const wire::GroupReport& re
   for (auto entry = absent_disks_.lower_bound({disk_id, 0});
        entry != absent_disks_.end() && entry->first == disk_id; ++entry) {
     wire::Group group = state_.map.groups.at(entry->second);
-    // A sender that knows a gap reports any commit that it has inside it.
+    // A sender that knows a gap which awaits its disk reports its copy, if it has one.
     if (group.has_conflict() || report.revision() < group.epoch()) continue;
-    if (remove_missing_disk(group, disk_id)) changes.push_back(std::move(group));
+    const auto& copies = reports_.at(sender).copies;
+    const auto copy = copies.find(group.id());
+    if (record_returned_disk(group, disk_id, copy == copies.end() ? CopyState() : copy->second)) {
+      changes.push_back(std::move(group));
+    }
   }
   for (const wire::Group& group : changes) save_group(group);
 }
@@ -103,13 +117,11 @@ Result<wire::AcceptLossReply> LossTable::accept_loss(bool is_repair_blocked) {
   wire::AcceptLossReply reply;
   std::vector<wire::Group> changes;
   const std::map<GroupId, CopyTable> degraded_copies = collect_degraded_copies();
-  for (const auto& [id, group] : map.groups) {
-    if (map.is_fully_replicated(group)) continue;
-    if (!degraded_copies.contains(id)) {
-      return make_error(EAGAIN, "not all servers have described group={} yet", id);
-    }
-    const CopyTable& copies = degraded_copies.at(id);
-    const auto waiting = assess_group(map, group, copies);
+  if (const auto id = find_unassessed_group(map, degraded_copies)) {
+    return make_error(EAGAIN, "not all servers have described group={} yet", *id);
+  }
+  for (const auto& [id, copies] : degraded_copies) {
+    const auto waiting = assess_group(map, map.groups.at(id), copies);
     if (!waiting) continue;
     *reply.add_groups() = *waiting;
     if (!waiting->has_best_target()) continue;
@@ -172,7 +184,12 @@ void LossTable::save_changes() {
 }
 
 void LossTable::fill_status(wire::ClusterStatus& status) const {
-  for (const auto& [id, copies] : collect_degraded_copies()) {
+  const std::map<GroupId, CopyTable> degraded_copies = collect_degraded_copies();
+  if (const auto id = find_unassessed_group(state_.map, degraded_copies);
+      id && SEAMFS_RULE("R8.unassessed")) {
+    status.set_unassessed_group(*id);
+  }
+  for (const auto& [id, copies] : degraded_copies) {
     const auto waiting = assess_group(state_.map, state_.map.groups.at(id), copies);
     if (waiting) *status.add_waiting_groups() = *waiting;
   }

@@ -76,6 +76,12 @@ void BackupTable::synchronize_backups() {
 }
 
 void BackupTable::synchronize_backup(BackupState& backup) {
+  // Once it is current, an old image would pass for the missing disk (R7).
+  const DiskId disk_id = context_.map.targets.at(backup.member.target).disk_id();
+  if (has_unrecorded_old_image(context_.map.groups.at(state_.group.id()), disk_id, backup.copy)) {
+    return;
+  }
+  if (state_.gap) record_old_member(*state_.gap, state_.group, disk_id, backup.copy);
   const bool is_returning = !state_.tracker.get_required().contains(backup.member) &&
                             backup.copy.version < state_.tracker.get_replicated_version();
   // A retained copy may lack bytes itself. Without a resync, it would keep that finding alive (D8).

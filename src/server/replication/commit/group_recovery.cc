@@ -41,7 +41,7 @@ void GroupRecovery::recover_group(Task on_marker_durable) {
     }
     if (authority->relies_on_restarted_members) {
       SEAMFS_COVER("replication.recovery_after_restart");
-      state_.gap = make_history_gap(log.get_state(), marker.epoch);
+      state_.gap = make_history_gap(log.get_state(), marker.epoch, state_.group);
     }
   }
   state_.tracker.record_append(marker);

@@ -118,7 +118,19 @@ void PrimaryReplica::add_scrub_report(wire::TargetReport& report) const {
 }
 
 void PrimaryReplica::fill_verification(wire::GroupReport::Commit& report) const {
-  report.set_verified_revision(verifier_.get_verified_revision());
+  // Only its resync turns the unique bytes of a retained copy into a finding. A full disk may never
+  // finish that.
+  const auto awaits_resync = [this](TargetId target) {
+    if (target == context_.target || !state_.is_reachable(target)) return false;
+    const auto backup = backups_.get_backups().find(target);
+    return backup == backups_.get_backups().end() ||
+           (backup->second.state != BackupState::State::kStreaming &&
+            !backup->second.refuses_moves);
+  };
+  if (std::ranges::none_of(state_.group.retained_targets(), awaits_resync) ||
+      !SEAMFS_RULE("D8.resync")) {
+    report.set_verified_revision(verifier_.get_verified_revision());
+  }
   report.set_is_damaged(
       verifier_.has_unrepaired_chunk() ||
       (get_findings().has_differing_file(context_.map) && SEAMFS_RULE("D8.findings")));

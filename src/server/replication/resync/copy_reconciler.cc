@@ -126,6 +126,25 @@ std::vector<ExtentVersion> CopyReconciler::list_unexplained_bytes(
   return kept_bytes;
 }
 
+std::optional<uint64_t> CopyReconciler::find_lost_byte(
+    InodeId inode, const std::string& file_metadata,
+    const std::vector<ExtentVersion>& absent_bytes) const {
+  if (precedes_accepted_loss_) return std::nullopt;
+  TruncateRecord truncates(file_metadata);
+  truncates.add_format3_truncates(history_.format3_truncates(), inode);
+  const Version evicted_version = truncates.get_evicted_version();
+  for (const ExtentVersion& absent : absent_bytes) {
+    const Version version = remove_unverified_mark(absent.version);
+    const bool may_be_abandoned =
+        version > known_commit_ &&
+        (version.epoch < history_.first_epoch() || is_abandoned(history_, lease_epoch_, version));
+    const bool may_be_truncated = absent.range.begin >= truncates.find_truncated_offset(version) ||
+                                  (version < evicted_version && !has_applied(evicted_version));
+    if (!may_be_abandoned && !may_be_truncated) return absent.range.begin;
+  }
+  return std::nullopt;
+}
+
 MessagePayload add_kept_bytes(const MessagePayload& copy, const ChunkData& local,
                               const std::vector<ExtentVersion>& kept_bytes) {
   ChunkBuilder builder;

@@ -28,6 +28,12 @@ class CopyReconciler {
                                                                   const wire::FileAttributes& file,
                                                                   const MessagePayload& copy) const;
 
+  // Returns an offset of `absent_bytes`, which the primary lacks, that no recorded or evicted
+  // truncate, failover or accepted loss can explain (D8). `file_metadata` is the primary's.
+  [[nodiscard]] std::optional<uint64_t> find_lost_byte(
+      InodeId inode, const std::string& file_metadata,
+      const std::vector<ExtentVersion>& absent_bytes) const;
+
  private:
   // True if the copy had applied this mutation of the primary's history before the resync.
   [[nodiscard]] bool has_applied(Version version) const;
