@@ -7,6 +7,10 @@
 namespace seamfs {
 namespace {
 
+// Probes visit both addresses of every member in turn. With fewer cached connections than
+// addresses, such as libcurl's default of 5, each request would need a TLS handshake.
+constexpr long kMaxConnectionCount = 64;
+
 size_t append_response(char* data, size_t size, size_t count, void* response) {
   static_cast<std::string*>(response)->append(data, size * count);
   return size * count;
@@ -51,6 +55,7 @@ HttpClient::HttpClient(const TlsFiles& tls, Protocol protocol)
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION,
                    static_cast<long>(is_grpc ? CURL_HTTP_VERSION_2TLS : CURL_HTTP_VERSION_1_1));
   curl_easy_setopt(handle, CURLOPT_PROXY, "");  // Ignores the proxy environment variables.
+  curl_easy_setopt(handle, CURLOPT_MAXCONNECTS, kMaxConnectionCount);
   curl_easy_setopt(handle, CURLOPT_TCP_NODELAY, 1L);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   std::signal(SIGPIPE, SIG_IGN);  // With CURLOPT_NOSIGNAL, libcurl leaves this to its user.
