@@ -65,6 +65,22 @@ TEST_F(MemberMonitorTest, FreePagesAreReusedAndCauseNoAlarmOrDefragmentation) {
   EXPECT_EQ(list_database_inodes(), initial_inodes);  // A defragmentation replaces the file.
 }
 
+// A handshake reads the key file, so the second round succeeds only on the first one's connections.
+TEST_F(MemberMonitorTest, ProbesOfAllMembersKeepTheirConnections) {
+  EtcdOptions client_options = options[0];
+  client_options.tls.key = directory / "probe.key";
+  EXPECT_TRUE(wait_until([&] {
+    std::filesystem::copy_file(options[0].tls.key, client_options.tls.key);
+    EtcdClusterClient client(client_options);
+    const auto is_member_serving = [&client](const EtcdMember& member) {
+      return client.probe_member(member).kind == MemberProbe::Kind::kServing;
+    };
+    const bool is_connected = std::ranges::all_of(client_options.members, is_member_serving);
+    std::filesystem::remove(client_options.tls.key);
+    return is_connected && std::ranges::all_of(client_options.members, is_member_serving);
+  }));
+}
+
 TEST_F(MemberMonitorTest, ClearsAStoredSpaceAlarm) {
   ASSERT_TRUE(wait_until([&] {
     const auto status = EtcdClusterClient(options[0]).read_status(options[0].members[1]);
