@@ -299,6 +299,18 @@ TEST(StripeWriteTest, RecordsOfAHotGroupTravelAsStripes) {
   EXPECT_LT(duration / 1ms * 6 / 5, measure_duration() / 1ms);
 }
 
+TEST(StripeWriteTest, WriterThatItsGroupKeepsUpWithSendsNoSmallStripe) {
+  WriteScenario scenario(20, 8);
+  const TargetId primary = scenario.files[0].get_group(4 * kGiB).primary();
+  scenario.cluster.get_fabric().set_link_rates(get_server_name(primary), 40'000'000, 40'000'000);
+  for (int round = 0; round < 32; ++round) {
+    if (round == 8) scenario.stripes.clear();
+    scenario.save_concurrently(kRecordBytes);
+    scenario.cluster.run_for(60ms);
+  }
+  EXPECT_EQ(scenario.stripes.size(), 0);
+}
+
 TEST(StripeWriteTest, ConcurrentCommitsShareReplicationMessages) {
   const auto count_messages = [] {
     WriteScenario scenario(6, 32);

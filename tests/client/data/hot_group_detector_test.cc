@@ -9,17 +9,20 @@ using namespace std::chrono_literals;
 
 class HotGroupDetectorTest : public ::testing::Test {
  protected:
-  // Saves `batch_count` batches, one after the other. Returns how many were stripes.
-  int count_stripes(int batch_count, Duration commit_latency, Duration stripe_latency) {
+  // Saves `batch_count` batches, each after `idle_time`. Returns how many were stripes.
+  int count_stripes(int batch_count, Duration commit_latency, Duration stripe_latency,
+                    Duration idle_time = {}) {
     int stripe_count = 0;
     for (int index = 0; index < batch_count; ++index) {
+      now_ += idle_time;
+      detector_.start_batch(now_);
       if (detector_.choose_stripe(now_)) {
         ++stripe_count;
         now_ += stripe_latency;
         detector_.record_small_stripe_latency(stripe_latency);
       }
       now_ += commit_latency;
-      detector_.record_commit_latency(commit_latency);
+      detector_.record_commit(now_ - commit_latency, now_);
     }
     return stripe_count;
   }
@@ -45,11 +48,31 @@ TEST_F(HotGroupDetectorTest, HotGroupGetsNoInlineBatchUntilItsQueueIsEmpty) {
   EXPECT_LE(count_stripes(100, 7ms, 5ms), 3);
 }
 
+TEST_F(HotGroupDetectorTest, IdleWriterBypassesOnlyAGroupWhoseCommitsAreLong) {
+  EXPECT_EQ(count_stripes(100, 30ms, 5ms, /*idle_time=*/40ms), 0);
+  EXPECT_GE(count_stripes(100, 30ms, 5ms, /*idle_time=*/10ms), 90);
+  EXPECT_GE(count_stripes(100, 80ms, 5ms, /*idle_time=*/1s), 90);
+}
+
+TEST(HotGroupDetectorInlineTest, OnlyAnIdleWriterLetsThePrimaryDelayItsBatch) {
+  HotGroupDetector detector;
+  const auto get_delay = [&](Duration idle_time) {
+    detector.record_commit({}, {});
+    detector.start_batch(TimePoint(idle_time));
+    return detector.get_max_batch_delay();
+  };
+  EXPECT_EQ(get_delay(10s), 25ms);
+  EXPECT_EQ(get_delay(20ms), 10ms);
+  EXPECT_EQ(get_delay(0ms), 0ms);
+  detector.start_batch(TimePoint(1s));  // The previous batch is still in progress.
+  EXPECT_EQ(detector.get_max_batch_delay(), 0ms);
+}
+
 TEST(HotGroupDetectorInlineTest, WaitForABatchCausesNoStripe) {
   HotGroupDetector detector;
-  for (int index = 0; index < 20; ++index) detector.record_inline_latency(55ms, 45ms);
+  for (int index = 0; index < 20; ++index) detector.record_inline_commit({}, TimePoint(55ms), 45ms);
   EXPECT_FALSE(detector.choose_stripe({}));
-  for (int index = 0; index < 20; ++index) detector.record_inline_latency(55ms, 1ms);
+  for (int index = 0; index < 20; ++index) detector.record_inline_commit({}, TimePoint(55ms), 1ms);
   EXPECT_TRUE(detector.choose_stripe({}));
 }
 

@@ -119,6 +119,7 @@ void BatchSender::send_written_stripes(Batch& batch) {
 void BatchSender::send_batch(Batch batch) {
   send_written_stripes(batch);
   if (batch.flushes.empty()) return;
+  hot_groups_.start_batch(runtime_.get_time());
   uint64_t total_bytes = 0;
   for (const ChunkFlush& flush : batch.flushes) total_bytes += count_bytes(flush.extents);
   const uint64_t even_bytes =
@@ -212,7 +213,7 @@ void BatchSender::commit_references(const FileLayout& layout, Flushes flushes,
   }
   auto handle_reply = [this, layout, flushes = std::move(flushes),
                        start_time = runtime_.get_time()](const Result<Reply>& reply) mutable {
-    hot_groups_.record_commit_latency(runtime_.get_time() - start_time);
+    hot_groups_.record_commit(start_time, runtime_.get_time());
     const Status status = reply ? Status() : std::unexpected(reply.error());
     Flushes inline_flushes;
     for (ChunkFlush& flush : flushes) {
@@ -238,6 +239,8 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
         make_request(layout.get_group(flush.extents.front().offset), layout);
     encode_band(layout, flush.extents.front().offset, request.mutable_layout());
     request.mutable_flush()->set_write_time_ns(flush.write_time_ns);
+    request.mutable_flush()->set_max_batch_delay_us(hot_groups_.get_max_batch_delay() /
+                                                    std::chrono::microseconds(1));
     request.mutable_flush()->set_may_become_stripe(
         !flush.is_group_full && !session_.get_map().stripe_sets.empty() &&
         count_bytes(flush.extents) >= kMinCompactStripeBytes);
@@ -245,8 +248,8 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
     encode_extents(flush.extents, request.mutable_flush()->mutable_extents(), payload);
     auto handle_reply = [this, layout, flush = std::move(flush),
                          start_time = runtime_.get_time()](const Result<Reply>& reply) mutable {
-      hot_groups_.record_inline_latency(
-          runtime_.get_time() - start_time,
+      hot_groups_.record_inline_commit(
+          start_time, runtime_.get_time(),
           std::chrono::microseconds(reply ? reply->response->batch_delay_us() : 0));
       if (reply) return flush.callback({});
       if (reply.error().code != ENOSPC || std::exchange(flush.is_group_full, true) ||

@@ -1,6 +1,9 @@
 #include "client/data/flush/hot_group_detector.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "shared/common/test_hooks.h"
 
 namespace seamfs::client {
 namespace {
@@ -13,17 +16,36 @@ constexpr int kHotLatencyFactor = 2;
 constexpr Duration kHysteresis = std::chrono::milliseconds(8);
 constexpr Duration kMinProbeInterval = std::chrono::milliseconds(100);
 constexpr Duration kMaxProbeInterval = std::chrono::seconds(2);
+// Longer commits are worth a bypass, however idle the client is.
+constexpr Duration kMaxIdleTime = std::chrono::milliseconds(50);
 
 }  // namespace
 
-void HotGroupDetector::record_commit_latency(Duration latency) {
+void HotGroupDetector::start_batch(TimePoint now) {
+  last_idle_time_ =
+      std::min(now - std::exchange(commit_time_, std::nullopt).value_or(now), kMaxIdleTime);
+  mean_idle_time_ += (last_idle_time_ - mean_idle_time_) / kMeanSampleCount;
+}
+
+Duration HotGroupDetector::get_max_batch_delay() const {
+  return SEAMFS_RULE("S12.idle") ? last_idle_time_ / 2 : Duration{};
+}
+
+void HotGroupDetector::record_commit(TimePoint start_time, TimePoint now) {
+  add_commit_latency(now - start_time, now);
+}
+
+void HotGroupDetector::add_commit_latency(Duration latency, TimePoint now) {
+  commit_time_ = now;
   commit_latency_ += (latency - commit_latency_) / kMeanSampleCount;
 }
 
-void HotGroupDetector::record_inline_latency(Duration latency, Duration batch_delay) {
+void HotGroupDetector::record_inline_commit(TimePoint start_time, TimePoint now,
+                                            Duration batch_delay) {
+  const Duration latency = now - start_time;
   // The wait shows no load, and the primary's own stripe takes about as long as the commit.
-  record_commit_latency(batch_delay > Duration{} ? std::max(latency - batch_delay, Duration{}) / 2
-                                                 : latency);
+  add_commit_latency(
+      batch_delay > Duration{} ? std::max(latency - batch_delay, Duration{}) / 2 : latency, now);
 }
 
 void HotGroupDetector::record_small_stripe_latency(Duration latency) {
@@ -32,6 +54,10 @@ void HotGroupDetector::record_small_stripe_latency(Duration latency) {
 }
 
 bool HotGroupDetector::choose_stripe(TimePoint now) {
+  if (commit_latency_ < mean_idle_time_ && SEAMFS_RULE("S10.idle")) {
+    is_hot_ = false;
+    return false;
+  }
   is_hot_ =
       commit_latency_ > kHotLatencyFactor * stripe_latency_ + (is_hot_ ? Duration{} : kHysteresis);
   if (is_hot_) {

@@ -29,12 +29,18 @@ class FlushCombiner {
   void erase_idle_files();
 
  private:
+  struct Flush {
+    Request request;
+    TimePoint arrival_time;
+    uint64_t byte_count = 0;
+  };
   struct Batch {
-    std::vector<Request> requests;
-    std::vector<TimePoint> arrival_times;  // One for each request.
+    std::vector<Flush> flushes;
     RangeSet ranges;
     uint64_t byte_count = 0;
     size_t extent_count = 0;
+    TimePoint idle_deadline = TimePoint::max();  // Until then, the wait slows none of its writers.
+    TimePoint timer_deadline = TimePoint::max();
   };
   struct Arrival {
     SessionId session = 0;
@@ -65,7 +71,10 @@ class FlushCombiner {
   [[nodiscard]] uint64_t get_min_stripe_bytes() const;
   [[nodiscard]] uint64_t get_min_batch_bytes() const;
   void record_arrival(File& file, Arrival arrival) const;
-  void add_to_batch(File& file, Request request, uint64_t byte_count);
+  static void add_to_batch(Batch& batch, Flush flush);
+  // Sends the older flushes of a full batch.
+  void split_batch(File& file);
+  void send_batch_when_due(File& file);
   void send_batch(File& file);
   // `written` is null after a failure.
   void finish_write(uint64_t id, const stripe::WrittenStripe* written);
