@@ -151,6 +151,33 @@ TEST_F(TrashProofTest, RestoreWaitsUntilTwoServersHaveStoredItsRevision) {
   ASSERT_OK(restore.wait_for_result());
 }
 
+// Other programs use three quarters of each server's file system.
+class SharedFileSystemTest : public MetadataRecoveryTest {
+ protected:
+  SharedFileSystemTest()
+      : MetadataRecoveryTest({.server_count = 6,
+                              .client_count = 1,
+                              .manager = {.group_count = 4, .trash_retention = kRetention},
+                              .disk = {.capacity_bytes = 6 * kGiB, .foreign_bytes = 18 * kGiB}}) {}
+};
+
+TEST_F(SharedFileSystemTest, RemovalOfServersPurgesNothingFromAnEmptyCluster) {
+  save_file("survey");
+  ASSERT_OK(remove_entry("survey"));
+  for (const ServerId server : {0, 1, 2}) {
+    cluster.stop_server(server);
+    cluster.run_for(3s);
+    wire::ManagerRequest request;
+    request.mutable_remove_server()->set_server(server);
+    cluster.send_admin_request(request);
+    ASSERT_TRUE(cluster.wait_for_full_replication());
+  }
+  cluster.run_for(10s);
+  Call call;
+  call.mutable_list_events()->set_is_trash(true);
+  EXPECT_EQ(execute_call(cluster, 0, call).value().events_size(), 1);
+}
+
 class EmptyFileClaimTest : public TrashProofTest {
  protected:
   void SetUp() override {

@@ -116,10 +116,12 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   });
   const FileCapacity capacity = compute_file_capacity(state_.map, space);
   if (capacity.total_bytes == 0) return 0;  // Servers are missing, not space.
-  uint64_t reserve_bytes = reservations_.compute_own_capacity(space) / kReserveDivisor;
+  // No purge can free the bytes of other programs, so they are no part of the capacity.
+  const uint64_t own_bytes = reservations_.compute_own_capacity(space);
+  uint64_t reserve_bytes = own_bytes / kReserveDivisor;
   if (has_all_disks) {
     reserve_bytes = reservations_.count_unwritten_bytes() +
-                    std::max(reserve_bytes, std::min(capacity.total_bytes / 2, kMinReserveBytes));
+                    std::max(reserve_bytes, std::min(own_bytes / 2, kMinReserveBytes));
   }
   uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);
   if (const auto shortfall = find_rebuild_shortfall(state_.map, space);
