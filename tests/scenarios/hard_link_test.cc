@@ -188,6 +188,32 @@ TEST_F(HardLinkTest, NameOfAPurgedFileCannotBeRestored) {
   EXPECT_EQ(get_error_code(restore_entry(entry)), ENOENT);
 }
 
+// Release 0.4.0 did not link the entries of a file, so they can outlive it.
+TEST_F(HardLinkTest, UnlinkedEntryOfAPurgedFileCannotBeRestored) {
+  ScriptedFile open_file(cluster, 0, "first");
+  const InodeId inode = open_file.get_inode().id();
+  ASSERT_OK(save_range(open_file, kRange));
+  ASSERT_OK(link_file(inode, "second"));
+  for (const char* name : {"first", "second"}) ASSERT_OK(remove_entry(name));
+  edit_store([](RecordMap& records) {
+    std::erase_if(records, [](const auto& record) {
+      return record.first.starts_with(keys::kTrashNeighbors);
+    });
+  });
+  const auto entries = list_trash();
+  ASSERT_OK(purge_entry(entries.at(1)));
+  for (const bool is_open : {true, false}) {
+    if (!is_open) ASSERT_OK(open_file.close());
+    cluster.run_for(5s);
+    ASSERT_EQ(cluster.get_map().is_deleted(inode), !is_open);
+    const auto restore = restore_entry(entries.at(0));
+    ASSERT_EQ(get_error_code(restore), ENOENT);
+    EXPECT_TRUE(restore.error().message.ends_with("was purged")) << restore.error().message;
+    EXPECT_EQ(get_error_code(look_up(kRootInode, "first")), ENOENT);
+    EXPECT_EQ(list_trash().size(), 1);
+  }
+}
+
 TEST_F(HardLinkTest, FileLivesUntilItsLastEntryIsPurgedInAnyOrder) {
   const std::vector<std::string> names = {"a", "b", "c", "d"};
   std::vector<size_t> order = {0, 1, 2, 3};
