@@ -230,6 +230,41 @@ TEST(SuspensionTest, ChangeUnderALostLockIsNeverApplied) {
   });
 }
 
+TEST(SuspensionTest, AbsentWaiterIsGrantedNoLockAndKeepsItsWrites) {
+  expect_rule_is_needed("L10.waiter", [] {
+    AbsentWriter test;
+    EXPECT_TRUE(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+    const auto lock = test.writer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+    test.cluster.run_for(1s);
+    test.isolate_writer();
+    EXPECT_TRUE(test.peer.lock(wire::FileLock::UNLOCKED, kRecord));
+    EXPECT_TRUE(test.peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord).wait_for_result(15s));
+    EXPECT_TRUE(test.peer.lock(wire::FileLock::UNLOCKED, kRecord));
+    test.cluster.run_for(15s);
+    return test.reconnect_and_sync() && lock.wait_for_result() &&
+           verify_range(test.peer, kRecord, 2);
+  });
+}
+
+TEST(SuspensionTest, WaiterKeepsItsTurnUntilItAnswersTheProbe) {
+  AbsentWriter test;
+  ASSERT_OK(test.peer.lock(wire::FileLock::EXCLUSIVE, kRecord));
+  const auto lock = test.writer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+  test.cluster.run_for(1s);
+  const HoldId hold = test.cluster.get_fabric().hold_messages(
+      [](const MessageView& message) { return message.source == get_client_name(0); });
+  ASSERT_OK(test.peer.lock(wire::FileLock::UNLOCKED, kRecord));
+  EXPECT_EQ(get_error_code(test.peer.lock(wire::FileLock::SHARED, kRecord, false)), EAGAIN);
+  const auto later_lock = test.peer.start_lock(wire::FileLock::EXCLUSIVE, kRecord);
+  test.cluster.run_for(1s);
+  EXPECT_FALSE(lock.is_finished());
+  test.cluster.get_fabric().release_messages(hold);
+  ASSERT_OK(lock.wait_for_result(10ms));
+  EXPECT_FALSE(later_lock.is_finished());
+  ASSERT_OK(test.writer.lock(wire::FileLock::UNLOCKED, kRecord));
+  ASSERT_OK(later_lock.wait_for_result(10ms));
+}
+
 // A holder that has locked another file, whose primary is not that of kRecord in the survey.
 struct GuardedSurvey {
   GuardedSurvey() { EXPECT_TRUE(holder_guard.lock(wire::FileLock::EXCLUSIVE, kRecord)); }

@@ -28,7 +28,7 @@ PrimaryGroup::PrimaryGroup(ServerContext& server_context, GroupId group, uint64_
     : GroupContext(server_context, group, epoch),
       callbacks_(*this),
       leases_(*this, callbacks_),
-      locks_(*this),
+      locks_(*this, callbacks_),
       reads_(*this, callbacks_, leases_),
       truncations_(*this, leases_, std::move(handle_truncation_progress)),
       grace_period_(*this) {}

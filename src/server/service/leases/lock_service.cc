@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxLocks = 8192;
 // In addition to the callback timeout. The manager adds as much to an overdue callback.
 constexpr Duration kReconnectTimeout = std::chrono::seconds(3);
+// A contact of this age replaces a probe, so that a short queue costs no further round trip.
+constexpr Duration kMaxContactAge = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -21,7 +23,9 @@ void LockService::handle_request(Request request) {
   const bool must_wait = !request.message.lock().is_test() &&
                          group_.must_locks_await_report(inode) &&
                          (!is_unlock || has_waiting_change(inode));
-  if (must_wait || !try_to_answer(request)) queues_.push(std::move(request));
+  if (!must_wait && try_to_answer(request)) return;
+  contact_times_[request.get_session()] = group_.server.runtime.get_time();
+  queues_.push(std::move(request));
 }
 
 bool LockService::has_waiting_change(InodeId inode) const {
@@ -33,9 +37,57 @@ bool LockService::has_waiting_change(InodeId inode) const {
 void LockService::process_waiters() {
   queues_.process_woken([this](InodeId inode, WaitQueues::Queue& queue) {
     const bool allows_changes = !group_.must_locks_await_report(inode);
+    reserved_locks_.erase(inode);
     queue.remove_if([&](const Request& request) {
-      return (allows_changes || request.message.lock().is_test()) && try_to_answer(request);
+      if (!allows_changes && !request.message.lock().is_test()) return false;
+      if (!needs_probe(request)) return try_to_answer(request);
+      probe_waiter(request);
+      return false;
     });
+  });
+}
+
+bool LockService::needs_probe(const Request& request) const {
+  const wire::LockRequest& body = request.message.lock();
+  const bool acquires_bytes =
+      body.lock().mode() == wire::FileLock::EXCLUSIVE || body.keeps_exclusive();
+  const auto contact = contact_times_.find(request.get_session());
+  const bool has_recent_contact =
+      contact != contact_times_.end() &&
+      group_.server.runtime.get_time() - contact->second <= kMaxContactAge;
+  return acquires_bytes && !body.is_test() && !has_recent_contact &&
+         table_.find_conflict(request.get_session(), body.lock()) == nullptr &&
+         !is_reserved(request) && SEAMFS_RULE("L10.waiter");
+}
+
+bool LockService::is_reserved(const Request& request) const {
+  const auto entry = reserved_locks_.find(request.get_inode());
+  return entry != reserved_locks_.end() &&
+         entry->second.find_conflict(request.get_session(), request.message.lock().lock()) !=
+             nullptr;
+}
+
+void LockService::probe_waiter(const Request& request) {
+  const SessionId session = request.get_session();
+  const InodeId inode = request.get_inode();
+  const SessionContacts& contacts = group_.server.clients.get_contacts();
+  LockTable& reserved_locks = reserved_locks_[inode];
+  if (contacts.is_silent(session) ||
+      contacts.get_idle_time(session) > group_.server.options.callback_timeout) {
+    return;
+  }
+  const wire::LockRequest& body = request.message.lock();
+  reserved_locks.set(session, body.lock(), body.keeps_exclusive());
+  if (!pending_probes_.emplace(inode, session).second) return;
+  SEAMFS_COVER("server.lock_waiter_probed");
+  // A client completes the flush of an empty range at once.
+  callbacks_.send(session, inode, wire::Callback(), [this, &contacts, inode, session] {
+    pending_probes_.erase({inode, session});
+    // The callback also completes without a reply, if the session is out of contact.
+    if (contacts.get_idle_time(session) <= group_.server.options.heartbeat_interval) {
+      contact_times_[session] = group_.server.runtime.get_time();
+    }
+    queues_.wake_file(inode);
   });
 }
 
@@ -62,10 +114,16 @@ void LockService::replace_session(SessionId session, const wire::LeaseReport& re
 
 void LockService::erase_files(const RangeSet& inodes) {
   table_.erase_files(inodes);
+  std::erase_if(reserved_locks_,
+                [&inodes](const auto& entry) { return inodes.contains_value(entry.first); });
   queues_.fail_deleted_files(inodes);
 }
 
 void LockService::check_timeouts(BlockingSessions& blocking_sessions) {
+  std::erase_if(contact_times_, [now = group_.server.runtime.get_time()](const auto& entry) {
+    return now - entry.second > kMaxContactAge;
+  });
+  for (const auto& [inode, locks] : reserved_locks_) queues_.wake_file(inode);
   for (const InodeId inode : queues_.list_inodes()) {
     for (const Request& request : queues_.get_queue(inode)) {
       if (request.message.lock().is_test()) {
@@ -135,7 +193,7 @@ bool LockService::try_to_answer(const Request& request) {
     wire::DataResponse response;
     if (conflict != nullptr) *response.mutable_conflicting_lock() = *conflict;
     request.respond(std::move(response));
-  } else if (conflict != nullptr) {
+  } else if (conflict != nullptr || is_reserved(request)) {
     if (body.is_blocking()) return false;
     // The request ends the silent holders' sessions, which takes a manager (L10).
     if (group_.server.manager.is_manager_responsive() && !list_silent_holders(request).empty()) {
