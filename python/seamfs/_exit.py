@@ -67,8 +67,12 @@ class WorkerExit:
             None, self._finalize, exitpriority=_LAST_PRIORITY
         )
         # The last finalizer may have run already.
-        if multiprocessing.util.is_exiting() and _is_main_thread_joinable():
+        if not multiprocessing.util.is_exiting():
+            return
+        if _is_main_thread_joinable():
             self._finalizer()
+        else:  # Only these handlers run between the last finalizer and the end of such a worker.
+            threading._register_atexit(self._finalize)  # type: ignore[attr-defined]
 
     def _finalize(self) -> None:
         if self._callbacks is None:

@@ -8,6 +8,7 @@ import stat
 import subprocess
 
 import pytest
+from known_issues import expect_known_issue, require_condition
 import seamfs
 from c_library import call, connect, try_open
 from local_cluster import RECORD_SIZE, expect_errno, run_seamfs
@@ -163,3 +164,15 @@ def test_link_succeeds_after_removals_of_names_from_another_node(directories):
     finally:
         os.close(descriptor)
     assert (first / "d").stat().st_nlink == 2
+
+
+@expect_known_issue("docs/known-issues.md, Scale")
+def test_file_takes_200_names_of_255_bytes(directories):
+    paths = [directories[0] / f"{index:0255}" for index in range(200)]
+    paths[0].touch()
+    try:
+        for path in paths[1:]:
+            os.link(paths[0], path)
+    except OSError as error:
+        require_condition(error.errno != errno.EMLINK, "the names exceed 32 KiB")
+        raise

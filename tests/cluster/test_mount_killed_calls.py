@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
+from known_issues import expect_known_issue, require_within_timeout
 from local_cluster import MANAGERS, SEAMFS, start_mount_process, wait_until
 from test_mount_command import start_blocked_process
 from test_outages import pause_processes
@@ -161,3 +162,18 @@ def test_killed_change_blocks_no_unlock_of_a_later_lock(private_cluster, tmp_pat
             kill_during_call(truncater)
             for operation in (fcntl.LOCK_EX, fcntl.LOCK_UN):
                 pool.submit(fcntl.lockf, lock, operation).result(60)
+
+
+@expect_known_issue("docs/known-issues.md, The kernel caches", is_strict=False)
+def test_killed_write_ends_behind_a_blocked_write(private_cluster):
+    private_cluster.start("--servers", 3)
+    path = private_cluster.mount() / "file"
+    path.touch()
+    blocker, victim = (start_blocked_process("os.pwrite(file, b'x', 0)", path) for _ in range(2))
+    server_ids = [private_cluster.get_process_id(f"server-{index}") for index in range(3)]
+    with blocker, victim, pause_processes(server_ids):
+        for process in (blocker, victim):
+            process.stdin.write(b"\n")
+            time.sleep(0.5)
+        victim.kill()
+        require_within_timeout(lambda: victim.poll() is not None, "the write blocks", timeout=2)

@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import seamfs
+from known_issues import expect_known_issue, require_condition
 from local_cluster import RECORD_SIZE, expect_errno, wait_until
 from seamfs._library import load_library
 from seamfs._wrappers import find_wrappers
@@ -702,6 +703,16 @@ def test_interrupted_append_of_a_wrapper_is_stored_once(client, unique_name, mon
     assert client.open(unique_name).read() == b"firstsecondfirst"
 
 
+@expect_known_issue("docs/known-issues.md, Python")
+def test_interrupted_append_of_nested_buffers_is_stored_once(client, unique_name, monkeypatch):
+    with io.BufferedWriter(io.BufferedWriter(client.open(unique_name, "a"), 2), 64) as writer:
+        writer.write(b"record")
+        interrupt_next_append(monkeypatch)
+        with pytest.raises(KeyboardInterrupt):
+            writer.flush()
+    require_condition(client.open(unique_name).read() == b"record", "the record is repeated")
+
+
 @pytest.mark.parametrize("wrapper_type", [io.BufferedWriter, io.BufferedRandom])
 @pytest.mark.parametrize("buffer_size", [16, 1 << 16])
 @pytest.mark.parametrize("excess_size", [-1, 0, 1])
@@ -877,6 +888,24 @@ def test_client_close_during_a_text_flush_saves_the_text(cluster, client, unique
         wrapper.flush()
     assert client.stat(unique_name).st_size == 4
     assert wrapper.closed and not is_connected(closing_client)
+
+
+@expect_known_issue("docs/known-issues.md, Python")
+def test_wrapper_is_closed_only_after_an_overlapping_flush(cluster, client, unique_name):
+    closing_client = seamfs.Client(cluster.client_file)
+    wrapper = io.TextIOWrapper(closing_client.open(unique_name, "w"))
+    wrapper.write("data")
+    observations = []
+
+    def close_client():
+        closing_client.close()
+        observations.append((wrapper.closed, client.stat(unique_name).st_size))
+
+    call_before_next(wrapper.buffer, "write", lambda: run_in_thread(close_client))
+    with contextlib.suppress(ValueError):
+        wrapper.flush()
+    closing_client.close()
+    require_condition(observations != [(True, 0)], "the wrapper was closed before its save")
 
 
 @pytest.mark.parametrize("kind", ["text", "buffered_text"])
@@ -1156,6 +1185,56 @@ is_finished.wait()
 def test_worker_of_a_foreign_thread_saves_a_late_finalizer_write(client, unique_name, run_program):
     run_program(LATE_FINALIZER_PROGRAM + FOREIGN_THREAD_PROGRAM)
     assert client.stat(unique_name).st_size == len(b"record")
+
+
+LATE_CONNECTION_PROGRAM = """
+import io, multiprocessing, multiprocessing.util, sys, threading
+import seamfs
+
+def write_record():
+    global writer
+    writer = io.BufferedWriter(seamfs.Client(sys.argv[1]).open(sys.argv[2], "c"))
+    writer.write(b"record")
+
+def register_finalizer():
+    multiprocessing.util.Finalize(None, write_record, exitpriority=-1)
+
+def run_worker():
+    process = multiprocessing.get_context("fork").Process(target=register_finalizer)
+    process.start()
+    process.join()
+"""
+
+
+def test_worker_of_a_foreign_thread_saves_a_client_of_a_late_finalizer(
+    client, unique_name, run_program
+):
+    run_program(LATE_CONNECTION_PROGRAM + FOREIGN_THREAD_PROGRAM)
+    assert client.stat(unique_name).st_size == len(b"record")
+
+
+SLOW_DAEMON_PROGRAM = """
+import io, sys, threading
+import seamfs
+
+def block_write(data):
+    has_started.set()
+    threading.Event().wait()
+
+has_started = threading.Event()
+wrapper = io.TextIOWrapper(seamfs.Client(sys.argv[1]).open(sys.argv[2], "c"))
+wrapper.write("record")
+wrapper.buffer.write = block_write
+threading.Thread(target=wrapper.flush, daemon=True).start()
+has_started.wait()
+del wrapper.buffer.write
+"""
+
+
+@expect_known_issue("docs/known-issues.md, Python")
+def test_exit_saves_the_text_that_a_slow_daemon_thread_holds(client, unique_name, run_program):
+    run_program(SLOW_DAEMON_PROGRAM)
+    require_condition(client.stat(unique_name).st_size == len("record"), "the text is lost")
 
 
 SET_ID_WRITER_PROGRAM = """

@@ -14,4 +14,6 @@
 
 Ended in 0.4.0. The client's finalizer had priority 0, so it ran before other finalizers and needed a thread to outlast them. It now has the
 lowest priority. A worker whose main thread cannot be joined ends right after it, so there the finalizer itself closes the client.
-A client that such a worker creates in a finalizer of negative priority gets no finalizer that still runs, and must be closed by the program.
+
+A client that such a worker created in a finalizer of negative priority got no finalizer that still ran, and lost its writes. It now registers a handler with `threading`, whose
+shutdown is the worker's last step. `test_worker_of_a_foreign_thread_saves_a_client_of_a_late_finalizer` fails without that.

@@ -12,4 +12,4 @@
   still not recognized when it ends, so other appends wait 3 s for its lock.
 - **Second fix.** The thread's next call still continued such a call. The mount now compares `syscw` of `/proc/TID/task/TID/io`, which counts the thread's finished writes.
   `test_append_after_an_unnoticed_short_append_is_a_new_call` failed with `ETIMEDOUT` without that. It costs one more read of /proc for each piece of a long append.
-  `io_submit` and `splice` are not counted, and a kernel without `CONFIG_TASK_IO_ACCOUNTING` has no such file.
+  `io_submit` is not counted, and a kernel without `CONFIG_TASK_IO_ACCOUNTING` has no such file. Nor is `splice`, but Linux refuses that with `O_APPEND`.

@@ -8,6 +8,11 @@ A named test is a strict expected failure, unless its limit is stated. The other
 
 | Trigger | Effect | Test |
 |---|---|---|
+| A daemon thread stays in a call of a `TextIOWrapper` at the exit, or during `Client.close()` | Its text is lost, or unsaved when the wrapper is `closed`. The text is then only on the thread's C stack | `test_exit_saves_the_text_that_a_slow_daemon_thread_holds`, `test_wrapper_is_closed_only_after_an_overlapping_flush` |
+| Ctrl-C during the append of nested buffers | It is repeated | `test_interrupted_append_of_nested_buffers_is_stored_once` |
+| A write is killed behind another blocked write of its mount and file | It ends only with that one. It waits for the kernel's inode lock, which no signal interrupts, and which extending writes and appends take even with `FOPEN_PARALLEL_DIRECT_WRITES` | `test_killed_write_ends_behind_a_blocked_write`, not strict |
+| The names of a file exceed 32 KiB together | `EMLINK`. The inode's record lists them, and 1,000 of the longest would make it and each read of it eight times as large | `test_file_takes_200_names_of_255_bytes` |
+| The kernel shortens an append of `io_submit` | The thread's next append is taken for its rest | None. Protecting the buffer after the first piece, as for `write`, did not shorten the call |
 | A server is demoted under small writes that load the disks to 60% | The other primaries have uneven shares, and fsync's p99 is up to four times the healthy one | `SlowResourceTest` allows 300 ms |
 | Asynchronous reads, splices and mappings after another node's growth | They can end at a stale size until the [next refresh](../../../docs/mount.md) | `test_sendfile_sees_remote_growth` |
 | The path from one primary to one client carries 500 kbit/s or less | That client's reads take minutes, because only a broken path is bypassed | `SlowPathFromOnePrimaryIsBypassed` |
