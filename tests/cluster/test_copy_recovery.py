@@ -10,7 +10,7 @@ import shutil
 import subprocess
 
 import pytest
-from known_issues import expect_known_issue, needs_root, require_condition
+from known_issues import needs_root
 from local_cluster import SEAMFS, run_seamfs, wait_until
 from test_copy import (
     BLOCK_SIZE,
@@ -92,21 +92,44 @@ def test_damaged_state_is_salvaged_by_an_undo(tmp_path):
         assert (tmp_path / "restored").read_bytes() == b"second"
 
 
-@pytest.mark.parametrize("is_same_file", [False, True])
-def test_equal_inode_number_in_another_mount(source, mounts, tmp_path, is_same_file):
-    """Another mount of one cluster has the same inode numbers, as that of another cluster can."""
+def test_equal_inode_number_in_another_cluster(private_cluster, tmp_path):
+    inode_numbers = set()
+    for data in (b"first boat", b"other boat"):
+        private_cluster.start("--servers", 3)
+        path = private_cluster.mount() / "line"
+        path.write_bytes(data)
+        inode_numbers.add(path.stat().st_ino)
+        if data == b"first boat":
+            run_copy(path, tmp_path / "line")
+            private_cluster.stop()
+            private_cluster.remove_data()
+    assert len(inode_numbers) == 1
+    expect_failure("another file", "copy", path, tmp_path / "line")
+    other_path = private_cluster.mount() / "line"
+    expect_failure("which is a copy of", "copy", other_path, tmp_path / "line")
+    assert (tmp_path / "line").read_bytes() == b"first boat"
+
+
+def test_another_mount_of_one_cluster_continues_a_copy(source, mounts, tmp_path):
     other_path = mounts[1] / source.path.name
     source.write("line", b"first boat")
     run_copy(source.path, tmp_path / "copy")
-    if is_same_file:
-        run_copy(other_path, tmp_path / "copy")
-        write_at(other_path / "line", 0, b"FIRST")
-        run_copy(other_path, tmp_path / "copy")
-        assert (tmp_path / "copy/line").read_bytes() == b"FIRST boat"
-    else:
-        write_at(other_path / "line", 0, b"other")
-        expect_failure("which is a copy of", "copy", other_path, tmp_path / "copy")
-        assert (tmp_path / "copy/line").read_bytes() == b"first boat"
+    write_at(other_path / "line", 0, b"FIRST")
+    run_copy(other_path, tmp_path / "copy")
+    assert (tmp_path / "copy/line").read_bytes() == b"FIRST boat"
+
+
+def test_copy_that_a_release_made_through_a_mount_continues(source, tmp_path):
+    source.write("line", b"record")
+    run_copy(source.path / "line", tmp_path / "line")
+    identity = f"{(source.path / 'line').stat().st_ino}-0"
+    edit_manifest(
+        tmp_path / MANIFEST_DIRECTORY / "manifest.json",
+        lambda body: body.update(source_identity=identity),
+    )
+    write_at(source.path / "line", 0, b"RECORD")
+    run_copy(source.path / "line", tmp_path / "line")
+    assert (tmp_path / "line").read_bytes() == b"RECORD"
 
 
 @pytest.mark.parametrize("change", ["delete", "rename", "reuse"])
@@ -140,11 +163,11 @@ def test_history_follows_a_hard_link(source, restored, tmp_path, change):
         assert (tmp_path / "undone" / name).read_bytes() == data, name
 
 
-def remove_manifest_field(path, name):
+def edit_manifest(path, edit_body):
     library = ctypes.CDLL("libxxhash.so.0")
     library.XXH3_64bits.restype = ctypes.c_uint64
     document = json.loads(path.read_text().splitlines()[0])
-    del document["body"][name]
+    edit_body(document["body"])
     body = json.dumps(document["body"], separators=(",", ":")).encode()
     document["xxh3"] = f"{library.XXH3_64bits(body, ctypes.c_size_t(len(body))):016x}"
     path.write_text(json.dumps(document, separators=(",", ":")) + "\n")
@@ -159,8 +182,9 @@ def test_sealed_copy_of_a_release_may_lack_a_trusted_attribute(cluster, source, 
     os.setxattr(source.path / "line", "trusted.crew", b"7")
     seal(source / "line")
     expect_failure("trusted.crew", "copy", source.location, restored.location)
-    remove_manifest_field(
-        restored.path / MANIFEST_DIRECTORY / "manifest.json", "applied_attributes"
+    edit_manifest(
+        restored.path / MANIFEST_DIRECTORY / "manifest.json",
+        lambda body: body.pop("applied_attributes"),
     )
     for _ in range(2):
         assert "trusted.crew" in run_seamfs("copy", source.location, restored.location).stderr
@@ -203,13 +227,42 @@ def test_record_of_a_sealed_copy_is_repaired(source, restored):
     run_seamfs("verify", restored.location)
 
 
-@expect_known_issue("docs/known-issues.md, Copies")
-def test_copy_into_a_mount_keeps_the_seal_or_fails(source, restored):
+def is_sealed(location):
+    return "unsealed" not in run_seamfs("protection", *split_location(location)).stdout
+
+
+def test_copy_into_a_mount_fails_without_the_seal(source, restored):
     source.write("line", b"record")
     seal(source / "line")
-    result = run_seamfs("copy", source.location, restored.path, check=False)
-    require_condition(
-        result.returncode != 0
-        or "unsealed" not in run_seamfs("protection", *split_location(restored / "line")).stdout,
-        "the exit status is 0, and the copy is unsealed",
+    expect_failure(
+        "it lacks its seal, which a mount cannot set", "copy", source.location, restored.path
     )
+    assert restored.read("line") == b"record"
+    expect_failure("unfinished", "verify", restored.path, exit_status=2)
+    run_copy(source.location, restored.location)
+    assert is_sealed(restored / "line")
+    run_copy(source.location, restored.path)
+    run_seamfs("verify", restored.path)
+
+
+def test_copy_into_a_mount_fails_without_the_protection_of_a_directory(source, restored):
+    run_seamfs("protect", *split_location(source.location))
+    expect_failure("it lacks its protection", "copy", source.location, restored.path)
+    run_copy(source.location, restored.location)
+    run_seamfs("verify", restored.path)
+
+
+def test_verification_through_a_mount_finds_a_lifted_seal(cluster, source, restored):
+    source.write("line", b"record")
+    seal(source / "line")
+    run_copy(source.location, restored.location)
+    run_seamfs("unseal", cluster.admin_file, split_location(restored / "line")[1])
+    expect_failure("it lacks its seal", "verify", restored.path, exit_status=2)
+
+
+def test_source_in_a_mount_keeps_its_seal(source, restored, tmp_path):
+    source.write("line", b"record")
+    seal(source / "line")
+    run_copy(source.path, tmp_path / "copy")
+    run_copy(tmp_path / "copy", restored.location)
+    assert is_sealed(restored / "line")

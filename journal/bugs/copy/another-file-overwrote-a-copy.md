@@ -13,8 +13,8 @@
 ## The same through a mount
 
 - **Found by** a tester (a model). Clusters that are set up alike have the same inode numbers, and a mount has no birth time, so the identities were equal.
-- **Fix.** Such an identity counts only with the same origin, or if the file continues the copy. Another cluster at the same mount point is still a known issue.
-- **Test.** `test_equal_inode_number_in_another_mount`.
+- **Fix.** Such an identity counts only with the same origin, or if the file continues the copy. A mount now [names its installation](mount-hides-seal-and-installation.md).
+- **Test.** `test_equal_inode_number_in_another_cluster`.
 
 ## Regression: a restored tree was refused
 

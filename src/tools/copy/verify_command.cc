@@ -49,7 +49,10 @@ Status verify_attributes(const Location& location, const Document& manifest, boo
     names = manifest.applied_attributes;
   }
   if (is_complete) names.merge(list_user_attributes(is_cluster ? manifest.attributes : actual));
-  if (is_complete && is_cluster) names.merge(list_protections(manifest.attributes));
+  const AttributeNames protections = list_protections(manifest.attributes);
+  if (is_complete && !protections.empty() && location.store->is_in_cluster(location.path)) {
+    names.insert(protections.begin(), protections.end());
+  }
   return check_attributes(actual, manifest.attributes, names);
 }
 

@@ -2,6 +2,7 @@
 #include "client/api/extended_attributes.h"
 #include "client/fuse/operations/operations.h"
 #include "shared/common/escape.h"
+#include "shared/common/mount_attribute.h"
 
 namespace seamfs {
 namespace {
@@ -27,9 +28,24 @@ Status reply_with_bytes(Request& request, const std::string& bytes, size_t buffe
   return {};
 }
 
+Status reply_with_mount_attribute(Request& request, InodeId id, size_t buffer_size) {
+  const auto inode = read_inode(request, id);
+  SEAMFS_RETURN_IF_ERROR(inode);
+  MountAttribute value{.flags = (inode->is_protected() ? MountAttribute::kProtected : 0) |
+                                (inode->is_write_once() ? MountAttribute::kWriteOnce : 0) |
+                                (inode->is_sealed() ? MountAttribute::kSealed : 0)};
+  request.mount.client.run_exclusive(
+      [&](Client& client) { value.installation_id = client.get_installation_id(); });
+  return reply_with_bytes(request, {reinterpret_cast<const char*>(&value), sizeof(value)},
+                          buffer_size);
+}
+
 // The kernel asks for security.capability before it changes a file's content or owner. No inode
 // has that attribute, so the answer needs neither the client nor a manager.
 Status handle_getxattr(Request& request, fuse_ino_t id, const char* name, size_t buffer_size) {
+  if (std::string_view(name) == kMountAttributeName) {
+    return reply_with_mount_attribute(request, id, buffer_size);
+  }
   SEAMFS_RETURN_IF_ERROR(validate_extended_attribute_name(name));
   const auto inode = read_inode(request, id);
   SEAMFS_RETURN_IF_ERROR(inode);

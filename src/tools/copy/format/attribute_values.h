@@ -5,6 +5,9 @@
 // Compares the attributes that a copy has with those of its source, one by one.
 namespace seamfs::copy {
 
+inline constexpr std::string_view kMountedProtectionAdvice =
+    ", which a mount cannot set. Name the destination as CLUSTER_FILE:PATH";
+
 // Returns the names of those of `expected` that `actual` has too.
 AttributeNames list_matching_attributes(const Attributes& actual, const Attributes& expected);
 // Returns the names of the protections and the seal that `attributes` has.

@@ -12,6 +12,8 @@
 #include <cstring>
 #include <fstream>
 
+#include "shared/common/mount_attribute.h"
+
 namespace seamfs::copy {
 namespace {
 
@@ -57,6 +59,31 @@ Status read_extended_attributes(const LocalEntry& entry, Attributes& attributes)
   return {};
 }
 
+// Returns nothing outside a mount of a cluster.
+Result<std::optional<MountAttribute>> read_mount_attribute(const LocalEntry& entry,
+                                                           const struct statx& status) {
+  if (!S_ISREG(status.stx_mode) && !S_ISDIR(status.stx_mode)) return std::nullopt;
+  MountAttribute value;
+  const ssize_t length =
+      getxattr(entry.get_descriptor_path().c_str(), kMountAttributeName, &value, sizeof(value));
+  if (length == sizeof(value)) return value;
+  if (length >= 0 || errno == ENOTSUP || errno == ENODATA) return std::nullopt;
+  const auto error = make_system_error("read the protections of", entry.get_path());
+  if (is_seamfs_mount(status)) return error;
+  return std::nullopt;
+}
+
+std::string make_local_identity(const struct statx& status) {
+  return fmt::format("{}-{}", status.stx_ino, count_nanoseconds(status.stx_btime));
+}
+
+// A mount has no birth times, and clusters that are set up alike have equal inode numbers.
+std::string make_identity(const struct statx& status, const std::optional<MountAttribute>& mount) {
+  if (!mount) return make_local_identity(status);
+  return fmt::format("{}{}{:016x}", status.stx_ino, kMountIdentitySeparator,
+                     mount->installation_id);
+}
+
 Status change_mode(const LocalEntry& entry, uint32_t mode) {
   if (!has_failed(chmod(entry.get_descriptor_path().c_str(), mode & ALLPERMS))) return {};
   return make_system_error("change the mode of", entry.get_path());
@@ -78,12 +105,16 @@ int64_t count_nanoseconds(const statx_timestamp& time) {
   return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * 1'000'000'000 + time.tv_nsec;
 }
 
-std::string make_identity(const struct statx& status) {
-  return fmt::format("{}-{}", status.stx_ino, count_nanoseconds(status.stx_btime));
+Result<std::string> query_identity(const LocalEntry& entry) {
+  const auto status = query_status(entry);
+  SEAMFS_RETURN_IF_ERROR(status);
+  const auto mount = read_mount_attribute(entry, *status);
+  SEAMFS_RETURN_IF_ERROR(mount);
+  return make_identity(*status, *mount);
 }
 
 std::string make_stamp(const struct statx& status) {
-  return fmt::format("{}-{}-{}-{}", make_identity(status), status.stx_size,
+  return fmt::format("{}-{}-{}-{}", make_local_identity(status), status.stx_size,
                      count_nanoseconds(status.stx_mtime), count_nanoseconds(status.stx_ctime));
 }
 
@@ -109,8 +140,14 @@ Result<EntryStatus> get_local_status(const LocalEntry& entry) {
                         .size = S_ISREG(status->stx_mode) ? status->stx_size : 0};
   if (S_ISREG(attributes.mode) && status->stx_nlink > 1) {
     attributes.link_group = fmt::format("{}:{}-{}", status->stx_dev_major, status->stx_dev_minor,
-                                        make_identity(*status));
+                                        make_local_identity(*status));
   }
+  const auto mount = read_mount_attribute(entry, *status);
+  SEAMFS_RETURN_IF_ERROR(mount);
+  const uint64_t flags = mount->value_or(MountAttribute()).flags;
+  attributes.is_protected = (flags & MountAttribute::kProtected) != 0;
+  attributes.is_write_once = (flags & MountAttribute::kWriteOnce) != 0;
+  attributes.is_sealed = (flags & MountAttribute::kSealed) != 0;
   if (S_ISCHR(attributes.mode) || S_ISBLK(attributes.mode)) {
     attributes.device_number = makedev(status->stx_rdev_major, status->stx_rdev_minor);
   }
@@ -122,7 +159,7 @@ Result<EntryStatus> get_local_status(const LocalEntry& entry) {
   } else {
     SEAMFS_RETURN_IF_ERROR(read_extended_attributes(entry, attributes));
   }
-  return EntryStatus{std::move(attributes), make_identity(*status), make_stamp(*status),
+  return EntryStatus{std::move(attributes), make_identity(*status, *mount), make_stamp(*status),
                      status->stx_ino, count_nanoseconds(status->stx_ctime)};
 }
 

@@ -8,8 +8,10 @@ namespace seamfs::copy {
 
 Result<struct statx> query_status(const LocalEntry& entry);
 int64_t count_nanoseconds(const statx_timestamp& time);
+// In a mount of a cluster, this precedes the installation's ID in an identity.
+inline constexpr std::string_view kMountIdentitySeparator = "-mount-";
 // These return EntryStatus::identity and EntryStatus::stamp.
-std::string make_identity(const struct statx& status);
+Result<std::string> query_identity(const LocalEntry& entry);
 std::string make_stamp(const struct statx& status);
 bool is_seamfs_mount(const struct statx& status);
 

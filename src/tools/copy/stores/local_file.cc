@@ -28,9 +28,9 @@ Result<std::unique_ptr<LocalFile>> LocalFile::open(const LocalEntry& entry, int 
   auto file = entry.reopen(flags);
   SEAMFS_RETURN_IF_ERROR(file);
   // Opening for writing gives a file of overlayfs another birth time.
-  const auto opened_status = query_status(*file);
-  SEAMFS_RETURN_IF_ERROR(opened_status);
-  return std::make_unique<LocalFile>(std::move(*file), make_identity(*opened_status));
+  auto identity = query_identity(*file);
+  SEAMFS_RETURN_IF_ERROR(identity);
+  return std::make_unique<LocalFile>(std::move(*file), *std::move(identity));
 }
 
 Status LocalFile::check_holes_visible() const {

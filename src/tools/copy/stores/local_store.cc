@@ -27,8 +27,11 @@ Result<LocalEntry> open_for_change(const Path& path, uint32_t type,
   const auto status = query_status(*entry);
   SEAMFS_RETURN_IF_ERROR(status);
   SEAMFS_RETURN_IF_ERROR(check_file_type(path, status->stx_mode, type));
-  if (!identity.empty() && make_identity(*status) != identity)
-    return make_replaced_entry_error(path);
+  if (!identity.empty()) {
+    const auto actual_identity = query_identity(*entry);
+    SEAMFS_RETURN_IF_ERROR(actual_identity);
+    if (*actual_identity != identity) return make_replaced_entry_error(path);
+  }
   if (S_ISDIR(type) || status->stx_nlink <= 1) return entry;
   return make_error(EMLINK, "refusing to change {}, which has link_count={}",
                     quote_bytes(path.native()), status->stx_nlink);
@@ -167,6 +170,9 @@ class LocalStore : public Store {
                         const std::string& identity) override {
     const auto entry = open_for_change(path, attributes.mode & S_IFMT, identity);
     SEAMFS_RETURN_IF_ERROR(entry);
+    const auto current = get_local_status(*entry);
+    SEAMFS_RETURN_IF_ERROR(current);
+    if (current->attributes.is_sealed) return {};  // It cannot change.
     // The new mode may deny reading.
     const auto file = entry->reopen(attributes.has_contents() ? O_RDONLY : O_PATH);
     SEAMFS_RETURN_IF_ERROR(

@@ -1,5 +1,6 @@
 #include "tools/copy/transfer/destination.h"
 
+#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -47,8 +48,8 @@ Result<std::unique_ptr<Destination>> Destination::open(const Location& file, Sou
   }
   SEAMFS_RETURN_IF_ERROR(destination->take_lock());
   SEAMFS_RETURN_IF_ERROR(destination->set_manifest_lock(F_WRLCK));
-  const auto is_other_file = destination->check_ownership(source, origin, replacement, attributes);
-  SEAMFS_RETURN_IF_ERROR(is_other_file);
+  const auto relation = destination->check_ownership(source, origin, replacement, attributes);
+  SEAMFS_RETURN_IF_ERROR(relation);
   Status status = destination->open_data(attributes.size);
   if (!status && status.error().code == ESTALE && destination->manifest_.copy_identity.empty()) {
     SEAMFS_RETURN_IF_ERROR(destination->reset(attributes));
@@ -56,8 +57,10 @@ Result<std::unique_ptr<Destination>> Destination::open(const Location& file, Sou
   }
   SEAMFS_RETURN_IF_ERROR(status);
   SEAMFS_RETURN_IF_ERROR(destination->set_manifest_lock(F_UNLCK));
-  if (*is_other_file)
+  if (*relation == Relation::kOtherFile)
     SEAMFS_RETURN_IF_ERROR(destination->replace_file(source_identity, attributes));
+  if (*relation == Relation::kSavedState)
+    SEAMFS_RETURN_IF_ERROR(destination->undo_interrupted_pass());
   return destination;
 }
 
@@ -85,8 +88,10 @@ Status Destination::set_manifest_lock(int type) {
   return lock_->set_lock(kManifestLockSlot, type, /*is_blocking=*/true);
 }
 
-Result<bool> Destination::check_ownership(SourceFile& source, const std::string& origin,
-                                          Replacement replacement, const Attributes& attributes) {
+Result<Destination::Relation> Destination::check_ownership(SourceFile& source,
+                                                           const std::string& origin,
+                                                           Replacement replacement,
+                                                           const Attributes& attributes) {
   const auto status = file_.store->get_status(file_.path);
   SEAMFS_RETURN_IF_ERROR(status);
   auto manifest = directory_.load_manifest();
@@ -101,22 +106,22 @@ Result<bool> Destination::check_ownership(SourceFile& source, const std::string&
     manifest_.origin = origin;
     manifest_.source_identity = source.get_identity();
     SEAMFS_RETURN_IF_ERROR(reset(attributes));
-    return false;
+    return Relation::kSame;
   }
   if (*status) stored_attributes_ = (*status)->attributes;
-  auto is_other_file = check_identity(source, origin, replacement);
-  SEAMFS_RETURN_IF_ERROR(is_other_file);
+  auto relation = check_identity(source, origin, replacement);
+  SEAMFS_RETURN_IF_ERROR(relation);
   manifest_.origin = origin;
   record_omitted_attributes(attributes);
   is_uncertain_ = manifest_.state == State::kUpdating;
   if (!context_.options.repairs_destination) {
     if (*status) SEAMFS_RETURN_IF_ERROR(check_unchanged(**status, source));
-    return is_other_file;
+    return relation;
   }
   if (!file_.store->is_file_system()) {
     if (!manifest_.upload_id.empty()) {  // Its parts cannot be read.
       SEAMFS_RETURN_IF_ERROR(reset(attributes));
-      return is_other_file;
+      return relation;
     }
     manifest_.copy_identity = *status ? (*status)->identity : "";
     manifest_.copy_stamp = *status ? (*status)->stamp : "";
@@ -125,45 +130,55 @@ Result<bool> Destination::check_ownership(SourceFile& source, const std::string&
   is_uncertain_ = true;
   manifest_.has_saved_state = false;
   invalidate_tokens();
-  return is_other_file;
+  return relation;
 }
 
-Result<bool> Destination::check_identity(SourceFile& source, const std::string& origin,
-                                         Replacement replacement) {
+Result<Destination::Relation> Destination::check_identity(SourceFile& source,
+                                                          const std::string& origin,
+                                                          Replacement replacement) {
   const std::string identity = source.get_identity();
   if (origin != manifest_.origin) {
     if (identity == manifest_.source_identity) {
-      if (is_unique_identity(identity)) return false;
+      if (is_unique_identity(identity)) return Relation::kSame;
       const auto is_moved = is_continuation(source, directory_, manifest_, context_);
       SEAMFS_RETURN_IF_ERROR(is_moved);
       if (*is_moved) {
         invalidate_tokens();
-        return false;
+        return Relation::kSame;
       }
     }
     return make_error(EEXIST, "refusing to overwrite {}, which is a copy of {}", file_.quote(),
                       quote_bytes(manifest_.origin));
   }
-  if (get_file_identity(identity) == get_file_identity(manifest_.source_identity)) return false;
+  if (is_same_identity(get_file_identity(identity), get_file_identity(manifest_.source_identity)))
+    return Relation::kSame;
   const auto is_continued = is_continuation(source, directory_, manifest_, context_);
   SEAMFS_RETURN_IF_ERROR(is_continued);
   // The other names of a hard link must not get this source's bytes.
   const bool has_links = file_.store->is_cluster() && !stored_attributes_.link_group.empty();
   const Attributes& old = manifest_.attributes;
-  if (*is_continued && (!has_links || stored_attributes_.is_sealed)) return false;
+  if (*is_continued && (!has_links || stored_attributes_.is_sealed)) return Relation::kSame;
+  if (!*is_continued && !has_links && !context_.options.discards_replaced_bytes) {
+    const auto is_restored = continues_saved_state(source, file_, manifest_, context_);
+    SEAMFS_RETURN_IF_ERROR(is_restored);
+    if (*is_restored) return Relation::kSavedState;
+  }
   const bool is_sealed = old.is_sealed || stored_attributes_.is_sealed;
   const bool is_protected = is_sealed || old.is_protected || stored_attributes_.is_protected;
   if (!has_links && context_.options.shard_count == 0 &&
       (replacement == Replacement::kUnsealed
            ? !is_sealed
            : replacement == Replacement::kUnprotected && !is_protected)) {
-    return true;
+    return Relation::kOtherFile;
   }
   return make_error(kOtherFileError,
                     "refusing to overwrite {}, which is the copy of another file of that name. To "
                     "keep both, rename the source or choose another destination. To drop the old "
-                    "copy, delete it together with {}{}",
+                    "copy, delete it together with {}{}{}",
                     file_.quote(), directory_.get_location().quote(),
+                    manifest_.state == State::kUpdating
+                        ? ". It was interrupted, so only --salvage restores all its bytes"
+                        : "",
                     is_protected ? "" : ". --allow-replacement keeps it for --undo-since");
 }
 
@@ -204,6 +219,17 @@ Status Destination::replace_file(const std::string& source_identity, const Attri
   manifest_.segment_digests.clear();
   needs_verification_ = false;
   return save_manifest(State::kUpdating);
+}
+
+Status Destination::undo_interrupted_pass() {
+  const std::string time = absl::FormatTime(absl::RFC3339_full, absl::Now(), absl::UTCTimeZone());
+  const uint64_t size = manifest_.attributes.size;
+  SEAMFS_RETURN_IF_ERROR(rewind(size));
+  fmt::print(stderr,
+             "seamfs: {} has bytes beyond offset={} that its restored source lacks; they are kept "
+             "for --undo-since {}\n",
+             file_.quote(), size, time);
+  return {};
 }
 
 Status Destination::check_unchanged(const EntryStatus& status, SourceFile& source) {
@@ -445,6 +471,7 @@ Status Destination::keep_state(uint64_t removed_offset) {
 Status Destination::declare_survey_header(const Attributes& attributes) {
   const auto survey = attributes.extended_attributes.find(std::string(kSurveyAttributeName));
   if (survey == attributes.extended_attributes.end() || !stored_attributes_.is_write_once ||
+      !file_.store->is_cluster() ||
       stored_attributes_.extended_attributes.contains(survey->first)) {
     return {};
   }
@@ -590,13 +617,21 @@ Status Destination::apply_interim_attributes() {
 }
 
 Status Destination::check_stored_attributes() const {
-  if (!file_.store->is_cluster()) return {};
+  if (!file_.store->is_cluster()) return check_mounted_protections();
   const Status status = check_attributes(stored_attributes_, manifest_.attributes,
                                          list_required_attributes(manifest_.attributes));
   if (status) return {};
   return make_error(EPERM, "cannot give {} its attributes: {}{}", file_.quote(),
                     status.error().message,
                     stored_attributes_.is_sealed ? "; see `seamfs unseal`" : "");
+}
+
+Status Destination::check_mounted_protections() const {
+  const Status status = check_attributes(stored_attributes_, manifest_.attributes,
+                                         list_protections(manifest_.attributes));
+  if (status || !file_.store->is_in_cluster(file_.path)) return {};
+  return make_error(EPERM, "cannot finish {}: {}{}", file_.quote(), status.error().message,
+                    kMountedProtectionAdvice);
 }
 
 Status Destination::check_records() {

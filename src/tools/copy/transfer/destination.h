@@ -73,18 +73,26 @@ class Destination {
   Result<std::vector<Location>> complete(const std::vector<Location>& new_links);
 
  private:
+  // What the copy holds, as seen from the source.
+  enum class Relation {
+    kSame,
+    kOtherFile,   // The source is to replace it.
+    kSavedState,  // The source continues its last saved state, without the interrupted pass.
+  };
+
   Status take_lock();
   // Makes the next pass compare the checksums of all segments.
   void invalidate_tokens();
   // Fails if another file has taken the name of the open one.
   Status set_attributes(const Attributes& attributes);
-  // Returns true if the copy is that of another file, which `source` is to replace.
-  Result<bool> check_ownership(SourceFile& source, const std::string& origin,
-                               Replacement replacement, const Attributes& attributes);
-  Result<bool> check_identity(SourceFile& source, const std::string& origin,
-                              Replacement replacement);
+  Result<Relation> check_ownership(SourceFile& source, const std::string& origin,
+                                   Replacement replacement, const Attributes& attributes);
+  Result<Relation> check_identity(SourceFile& source, const std::string& origin,
+                                  Replacement replacement);
   Status check_unchanged(const EntryStatus& status, SourceFile& source);
   Status replace_file(const std::string& source_identity, const Attributes& attributes);
+  // Moves the bytes beyond the last saved size to the replaced ones.
+  Status undo_interrupted_pass();
   // Records those of the source's `attributes` that an earlier release has sealed the copy without.
   void record_omitted_attributes(const Attributes& attributes);
   [[nodiscard]] AttributeNames list_required_attributes(const Attributes& attributes) const;
@@ -94,6 +102,8 @@ class Destination {
   Status apply_interim_attributes();
   // Fails if a copy in a cluster lacks an attribute that this process can set.
   [[nodiscard]] Status check_stored_attributes() const;
+  // Fails if a copy in a mount lacks a protection or its seal.
+  [[nodiscard]] Status check_mounted_protections() const;
   // Returns the end of the last bytes that a segment record describes.
   [[nodiscard]] Result<uint64_t> find_recorded_end() const;
   // Fails if the data has changed since this process has saved or checked it.

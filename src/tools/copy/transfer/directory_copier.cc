@@ -71,8 +71,10 @@ Result<DirectoryRelation> check_directory_identity(const Location& source_locati
   const DirectoryManifest& manifest = **loaded;
   const bool are_known = !source.identity.empty() && !manifest.source_identity.empty();
   const bool has_same_origin = source.origin == manifest.origin;
-  const bool has_same_identity = source.identity == manifest.source_identity &&
-                                 (has_same_origin || is_unique_identity(source.identity));
+  const bool has_same_identity =
+      has_same_origin
+          ? is_same_identity(source.identity, manifest.source_identity)
+          : source.identity == manifest.source_identity && is_unique_identity(source.identity);
   if (manifest.origin.empty() || (are_known ? has_same_identity : has_same_origin)) {
     return DirectoryRelation::kSame;
   }
@@ -175,8 +177,9 @@ Result<DirectoryManifest> create_directory_copy(const DirectoryListing& source,
 Status complete_directory_copy(const Location& destination, DirectoryManifest manifest) {
   Store& store = *destination.store;
   Attributes expected = manifest.attributes;
-  expected.is_protected &= store.is_cluster();
-  expected.is_write_once &= store.is_cluster();
+  if (expected.is_protected && !store.is_in_cluster(destination.path)) {
+    expected.is_protected = expected.is_write_once = false;
+  }
   if (!store.is_file_system() || (!manifest.owns_directory && !expected.is_protected)) return {};
   auto status = store.get_status(destination.path);
   SEAMFS_RETURN_IF_ERROR(status);
@@ -201,8 +204,10 @@ Status complete_directory_copy(const Location& destination, DirectoryManifest ma
   if (!*status) return make_error(ENOENT, "it was deleted during the copy");
   const Attributes& actual = (*status)->attributes;
   if (const Status checked = check_attributes(actual, expected, required_names); !checked) {
-    return make_error(EPERM, "{}. It existed before the copy, so its owner has to set that",
-                      checked.error().message);
+    return make_error(EPERM, "{}{}", checked.error().message,
+                      store.is_cluster()
+                          ? ". It existed before the copy, so its owner has to set that"
+                          : kMountedProtectionAdvice);
   }
   if (!manifest.owns_directory) return {};
   const DirectoryManifest old_manifest = manifest;

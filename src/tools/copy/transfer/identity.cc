@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tools/copy/format/attribute_values.h"
+#include "tools/copy/stores/local_attributes.h"
 #include "tools/copy/transfer/parallel.h"
 
 namespace seamfs::copy {
@@ -57,6 +58,35 @@ Result<bool> has_segment(SourceFile& source, ByteRange segment, const Contents& 
   });
 }
 
+// As is_continuation(), for the bytes below `end`, which is a multiple of kBlockBytes.
+Result<bool> has_prefix(SourceFile& source, const ManifestDirectory& directory,
+                        const Manifest& manifest, uint64_t end, Context& context) {
+  const auto status = source.get_status();
+  SEAMFS_RETURN_IF_ERROR(status);
+  const bool is_updating = manifest.state == Manifest::State::kUpdating;
+  const bool was_saved = !is_updating || manifest.attributes.size > 0;
+  if (was_saved && !has_attributes(status->attributes, manifest.attributes)) return false;
+  const bool is_exact = !is_updating && manifest.attributes.is_sealed;
+  auto segments = is_updating ? directory.list_records() : manifest.list_segments();
+  SEAMFS_RETURN_IF_ERROR(segments);
+  if (is_exact) {
+    const auto data = source.list_changes(kWholeFile, "", kSegmentBytes);
+    SEAMFS_RETURN_IF_ERROR(data);
+    insert_ranges(data->ranges, *segments);
+  }
+  const ByteRange file{0, status->attributes.size};
+  for (const ByteRange segment : list_units(*segments, kSegmentBytes, {0, end})) {
+    const auto record = directory.load_checked_record(segment.begin, manifest);
+    SEAMFS_RETURN_IF_ERROR(record);
+    if (file.end < end && record->contents.written.overlaps({file.end, end})) return false;
+    if (segment.begin >= file.end) continue;
+    const auto is_contained =
+        has_segment(source, segment.intersect(file), record->contents, is_exact, context);
+    if (is_contained != true) return is_contained;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string get_file_identity(std::string_view source_identity) {
@@ -74,36 +104,49 @@ std::string get_file_identity(std::string_view source_identity) {
   return std::string(text);
 }
 
+bool is_same_identity(std::string_view identity, std::string_view recorded_identity) {
+  const size_t index = identity.find(kMountIdentitySeparator);
+  return identity == recorded_identity ||
+         (index != std::string_view::npos &&
+          recorded_identity == fmt::format("{}-0", identity.substr(0, index)));
+}
+
 bool is_unique_identity(std::string_view source_identity) {
   return !get_file_identity(source_identity).ends_with("-0");
 }
 
 Result<bool> is_continuation(SourceFile& source, const ManifestDirectory& directory,
                              const Manifest& manifest, Context& context) {
-  const auto status = source.get_status();
-  SEAMFS_RETURN_IF_ERROR(status);
-  const bool is_updating = manifest.state == Manifest::State::kUpdating;
-  const bool was_saved = !is_updating || manifest.attributes.size > 0;
-  if (was_saved && !has_attributes(status->attributes, manifest.attributes)) return false;
-  const bool is_exact = !is_updating && manifest.attributes.is_sealed;
-  auto segments = is_updating ? directory.list_records() : manifest.list_segments();
-  SEAMFS_RETURN_IF_ERROR(segments);
-  if (is_exact) {
-    const auto data = source.list_changes(kWholeFile, "", kSegmentBytes);
-    SEAMFS_RETURN_IF_ERROR(data);
-    insert_ranges(data->ranges, *segments);
+  return has_prefix(source, directory, manifest, kMaxFileBytes, context);
+}
+
+Result<bool> continues_saved_state(SourceFile& source, const Location& file, Manifest manifest,
+                                   Context& context) {
+  const uint64_t size = manifest.attributes.size;
+  // Every file would continue an empty one.
+  if (manifest.state != Manifest::State::kUpdating || !manifest.has_saved_state || size == 0) {
+    return false;
   }
-  const ByteRange file{0, status->attributes.size};
-  for (const ByteRange segment : list_units(*segments, kSegmentBytes)) {
-    const auto record = directory.load_checked_record(segment.begin, manifest);
-    SEAMFS_RETURN_IF_ERROR(record);
-    if (record->contents.written.overlaps({file.end, kMaxFileBytes})) return false;
-    if (segment.begin >= file.end) continue;
-    const auto is_contained =
-        has_segment(source, segment.intersect(file), record->contents, is_exact, context);
-    if (is_contained != true) return is_contained;
-  }
-  return true;
+  const ManifestDirectory directory(file);
+  const ByteRange block = get_unit_range(size - 1, kBlockBytes);
+  const auto has_blocks = has_prefix(source, directory, manifest, block.begin, context);
+  if (has_blocks != true) return has_blocks;
+
+  // The checksum of the last block may cover later bytes too.
+  const auto record = directory.load_checked_record(block.begin, manifest);
+  SEAMFS_RETURN_IF_ERROR(record);
+  const auto data = file.store->open_copy(file.path, manifest, CopyAccess::kRead, 0);
+  SEAMFS_RETURN_IF_ERROR(data);
+  std::vector<std::byte> buffer(2 * kBlockBytes);
+  Piece expected{block.intersect({0, std::max(size, record->end)}), buffer.data()};
+  Piece actual{{block.begin, size}, &buffer[kBlockBytes]};
+  SEAMFS_RETURN_IF_ERROR((*data)->read(expected, *record));
+  SEAMFS_RETURN_IF_ERROR(source.read(actual));
+  return std::ranges::all_of(record->contents.written.list_ranges(actual.range),
+                             [&](ByteRange range) {
+                               return actual.written.contains(range) &&
+                                      actual.get_string(range) == expected.get_string(range);
+                             });
 }
 
 Result<bool> is_partial_copy(SourceFile& source, const Location& file, Manifest manifest,
