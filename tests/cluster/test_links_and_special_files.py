@@ -8,9 +8,9 @@ import stat
 import subprocess
 
 import pytest
-from known_issues import expect_known_issue, require_condition
 import seamfs
 from c_library import call, connect, try_open
+from known_issues import expect_known_issue, require_condition
 from local_cluster import RECORD_SIZE, expect_errno, run_seamfs
 
 pytestmark = pytest.mark.loads_library
