@@ -49,7 +49,7 @@ Rows marked *fixed* lacked a proof in 0.4.0, and rows marked *open* still do. Th
 | A rewrite or a conversion precedes the first write after a gap | `accept-loss`. The rewrite then counts as no write, and the old stripe stays (S6) | Repair waits, and status says why. [*Fixed*](../bugs/stripes/rewrite-without-a-recorded-loss.md) |
 | A duplicate fragment | The kept one was just read from its disk, and is not being deleted (S4) | It stays |
 | A fragment is replaced | It was rebuilt from verified data, with the same shape | `EEXIST`, or it stays |
-| Corrupt fragments of an unreferenced, retained stripe | None exists | They stay with their stripe. [*Fixed*](../bugs/stripes/corrupt-fragments-of-a-retained-stripe.md) |
+| Corrupt fragments of an unreferenced, retained stripe | All members are present with their disks, and it has too few fragments to have been acknowledged | They stay with their stripe. [*Fixed*](../bugs/stripes/corrupt-fragments-of-a-retained-stripe.md) |
 
 ## The store
 

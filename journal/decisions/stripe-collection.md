@@ -96,7 +96,7 @@ A stripe is kept whole, and counts in `retained_stripes_total`, while a missing 
 | Only a backup has a reference | The one that it refers to | Those bytes are overwritten |
 | A scrub or a resync has a [finding](verified-scans.md#scrub) that covers the file | Those with an extent in that group | A scrub finds the replicas equal |
 
-If a kept stripe was undecodable, repair at first deleted its corrupt fragments. That [could destroy saved bytes](../bugs/stripes/corrupt-fragments-of-a-retained-stripe.md).
+If a kept stripe is undecodable and [was never acknowledged](../bugs/stripes/corrupt-fragments-of-a-retained-stripe.md), repair deletes its corrupt fragments.
 
 The other metrics are `checked_stripes_total`, `collected_stripes_total`, `collected_stripe_bytes_total`
 and `rewritten_stripe_bytes_total`. `bench/churn.py` measures the stored bytes under overwrites.

@@ -65,6 +65,10 @@ seamfs_add_rule_test(R7.accepted scenario_test
 seamfs_add_rule_test(R8.salvage scenario_test
                      DiskLossTest.OlderBytesAndShorterSizeAreServedOnlyAfterSalvage)
 seamfs_add_rule_test(S4.parity_source scenario_test RepairCostTest.ParityIsNotRebuiltFromWrongParity)
+seamfs_add_rule_test(S4.irreparable scenario_test
+                     StripeCollectionTest.DeletesCorruptLeftoverAlthoughADiskIsAbsent)
+seamfs_add_rule_test(S4.unfinished scenario_test
+                     StripeIntegrityTest.CorruptFragmentOfARetainedStripeStaysUntilAcceptLoss)
 seamfs_add_rule_test(S2.hosts scenario_test StripePlacementTest.FragmentsInOneRackAreOnDistinctHosts)
 seamfs_add_rule_test(S4.watermark_disk scenario_test
                      StripeMaintenanceTest.ReturnedDiskDoesNotGetTheWatermarkOfItsReplacement)

@@ -134,6 +134,10 @@ void run_task(StripeState& state, const MemberTable& members, const Liveness& li
       ASSERT_TRUE(kept->index == duplicate->index && !kept->is_corrupt);
       erase_fragment(state.stripe, action.duplicate_holder);
       ASSERT_TRUE(is_complete(state.stripe, members));
+    } else if (kind == kDeleteCorruptFragments) {
+      ASSERT_TRUE(state.liveness && state.liveness->live_bytes == 0);
+      ASSERT_EQ(members.absent_domain_count, 0);
+      std::erase_if(state.stripe.fragments, std::mem_fn(&ListedFragment::is_corrupt));
     } else if (kind == kRewrite) {
       ASSERT_TRUE(state.liveness && !liveness.may_supersede_absent_disk);
       state.has_written = true;
@@ -165,8 +169,14 @@ TEST(StripePlanTest, RepairEndsWithACompleteStripeOrAValidReason) {
         EXPECT_TRUE(
             kind != kKeep || (state.liveness && liveness.may_have_lost_references) ||
             (is_complete(state.stripe, members) && state.stripe.fragments.size() == kWidth));
-        EXPECT_TRUE(kind != kKeep || missing_count <= 2 ||
-                    state.stripe.fragments.size() >= stripes[position].fragments.size());
+        // A stripe with data_count indexes may have been acknowledged, and loses no fragment.
+        std::set<uint32_t> indexes;
+        for (const auto& fragment : stripes[position].fragments) indexes.insert(fragment.index);
+        EXPECT_TRUE(
+            kind != kKeep || missing_count <= 2 ||
+            (indexes.size() >= state.stripe.data_count
+                 ? state.stripe.fragments.size() >= stripes[position].fragments.size()
+                 : std::ranges::none_of(state.stripe.fragments, &ListedFragment::is_corrupt)));
         EXPECT_TRUE(kind != kReportLoss || (missing_count > 2 && liveness.live_bytes > 0));
         EXPECT_TRUE(kind != kWaitForMember || members.absent_domain_count > 0);
         EXPECT_TRUE(kind != kWaitForDisk || liveness.may_supersede_absent_disk);

@@ -28,6 +28,23 @@ std::string describe_chunk(const ChunkData& data) {
                      data.version.sequence, text, end, checksum);
 }
 
+// Returns the groups whose gaps `report` changes.
+std::vector<wire::Group> list_groups_with_returned_disk(const ClusterMap& map, TargetId sender,
+                                                        const wire::GroupReport& report) {
+  const wire::Target& target = map.targets.at(sender);
+  std::vector<wire::Group> changes;
+  for (auto [id, group] : map.groups) {
+    if (report.incarnation() != target.incarnation() || report.revision() < group.epoch()) continue;
+    const auto entry = std::ranges::find(report.copies(), id, &wire::GroupReport::Copy::group);
+    const CopyState copy =
+        entry == report.copies().end() ? CopyState() : decode_copy_state(entry->state());
+    if (!has_lost_history(group, copy) && record_returned_disk(group, target.disk_id(), copy)) {
+      changes.push_back(group);
+    }
+  }
+  return changes;
+}
+
 }  // namespace
 
 void ReplicatedCluster::Process::handle_message(ReceivedMessage message) {
@@ -135,12 +152,15 @@ void ReplicatedCluster::handle_manager_request(ServerId sender,
   }
   if (request.has_group_report()) {
     servers_[sender].group_report = request.group_report();
-    const std::vector<wire::Group> changes =
-        surplus_copies_.handle_report(map_, sender, request.group_report(), map_.revision + 1);
-    if (changes.empty()) return;
-    change_map([&](ClusterMap& map) {
-      for (const wire::Group& group : changes) map.groups[group.id()] = group;
-    });
+    const auto save_groups = [this](const std::vector<wire::Group>& changes) {
+      if (changes.empty()) return;
+      change_map([&](ClusterMap& map) {
+        for (const wire::Group& group : changes) map.groups[group.id()] = group;
+      });
+    };
+    save_groups(list_groups_with_returned_disk(map_, sender, request.group_report()));
+    save_groups(
+        surplus_copies_.handle_report(map_, sender, request.group_report(), map_.revision + 1));
     return;
   }
   const MemberId suspect = decode_member(request.failure_report().suspect());

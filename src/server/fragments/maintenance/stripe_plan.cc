@@ -144,7 +144,7 @@ class StripePlanner {
     if (stripe_.fragments.empty()) return {kKeep};
     if (state_.liveness && state_.liveness->live_bytes == 0) {
       if (!state_.liveness->may_have_lost_references) return {kDeleteStripe};
-      // Even the intact extents of a corrupt fragment may be what a missing disk refers to.
+      if (has_irreparable_fragment()) return {kDeleteCorruptFragments};
       return {.kind = kKeep,
               .needs_leaving_member =
                   state_.goal == wire::MaintenanceTask::REPAIR && needs_leaving_member()};
@@ -371,6 +371,21 @@ class StripePlanner {
     return members_.absent_domain_count == 0 && data_count > 0 &&
            stripe::compute_min_data_count(byte_count, data_count) > stripe_.data_count &&
            1 + parity_count / stripe_.data_count > kMaxSizeRatio * (1 + parity_count / data_count);
+  }
+
+  // True if the stripe has a corrupt fragment that nothing can repair, so that its disk would be
+  // reported as damaged without end, and was never acknowledged. Otherwise the intact extents of
+  // that fragment may be the only copy of bytes to which a missing disk refers.
+  [[nodiscard]] bool has_irreparable_fragment() const {
+    const size_t max_durable_count =
+        find_indexes(stripe_, /*includes_corrupt=*/true).count() + stripe_.parity_count;
+    const bool is_unfinished =
+        max_durable_count < count_required_fragments(stripe_.data_count, stripe_.parity_count) ||
+        !SEAMFS_RULE("S4.unfinished");
+    return state_.goal == wire::MaintenanceTask::REPAIR && members_.absent_domain_count == 0 &&
+           !members_.has_lost_disks && !is_decodable() && is_unfinished &&
+           std::ranges::any_of(stripe_.fragments, &ListedFragment::is_corrupt) &&
+           SEAMFS_RULE("S4.irreparable");
   }
 
   [[nodiscard]] bool allows_replacement() const {

@@ -48,6 +48,7 @@ struct StripeAction {
     kClose,
     kRebuild,
     kDeleteDuplicate,
+    kDeleteCorruptFragments,
     kRewrite,
     kDeleteStripe,
   };

@@ -84,6 +84,8 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
         return rebuild_fragments(action.rebuilds);
       case kDeleteDuplicate:
         return delete_duplicate(action.duplicate_holder, action.kept_holder);
+      case kDeleteCorruptFragments:
+        return delete_corrupt_fragments();
       case kRewrite:
         return rewrite_stripe();
       case kDeleteStripe:
@@ -226,6 +228,20 @@ class StripeTask : public std::enable_shared_from_this<StripeTask> {
       std::ranges::find(stripe_.fragments, kept_holder, &ListedFragment::holder)->is_corrupt = true;
       return true;
     });
+  }
+
+  void delete_corrupt_fragments() {
+    SEAMFS_CHECK(
+        state_.liveness && state_.liveness->live_bytes == 0 && live_extents_.references.empty(),
+        "stripe={}", stripe_.address.stripe);
+    SEAMFS_COVER("repair.irreparable_fragment_deleted");
+    wire::FragmentRequest request = make_request();
+    request.mutable_delete_fragment();
+    for (const ListedFragment& fragment : stripe_.fragments) {
+      if (!fragment.is_corrupt) continue;
+      send_request(fragment.holder, request, [](const Reply& reply) { return reply.has_value(); });
+    }
+    std::erase_if(stripe_.fragments, std::mem_fn(&ListedFragment::is_corrupt));
   }
 
   void close_stripe() {

@@ -130,16 +130,14 @@ void SurplusComparer::resume_comparison() {
 
 void SurplusComparer::load_page() {
   is_loading_ = true;
-  context_.store.run_query(
-      [&context = context_, group = view_.id(), cursor = cursor_] {
-        return read_page(context, group, cursor);
-      },
-      scope_.bind([this](Page page) {
-        is_loading_ = false;
-        if (page.files.empty()) return move_cursor(page.end, Duration::zero());
-        page_ = std::move(page);
-        resume_comparison();
-      }));
+  context_.store.run_query([&context = context_, group = view_.id(),
+                            cursor = cursor_] { return read_page(context, group, cursor); },
+                           scope_.bind([this](Page page) {
+                             is_loading_ = false;
+                             if (page.files.empty()) return move_cursor(page.end, Duration::zero());
+                             page_ = std::move(page);
+                             resume_comparison();
+                           }));
 }
 
 Status SurplusComparer::handle_reply(const Route& route, const wire::GroupMessage& reply) {
@@ -182,10 +180,12 @@ bool SurplusComparer::has_unique_bytes(const wire::RangePage& absent_ranges) con
       }
     }
     SEAMFS_COVER("replication.surplus_bytes_absent");
-    if (const auto offset = reconciler.find_lost_byte(file.inode(), file.metadata(), absent_bytes)) {
-      spdlog::error("inode={} chunk={} differs between replicas: the primary lacks bytes of the "
-                    "surplus copy on target={}",
-                    file.inode(), get_chunk_index(*offset), context_.target);
+    if (const auto offset =
+            reconciler.find_lost_byte(file.inode(), file.metadata(), absent_bytes)) {
+      spdlog::error(
+          "inode={} chunk={} differs between replicas: the primary lacks bytes of the "
+          "surplus copy on target={}",
+          file.inode(), get_chunk_index(*offset), context_.target);
       return true;
     }
   }
