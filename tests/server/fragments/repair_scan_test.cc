@@ -46,6 +46,41 @@ TEST(RepairScanTest, ReportsAnErrorOnlyForAStripeThatNeedsRepair) {
   EXPECT_EQ(get_last_error({{}, 1, 2, 2, {{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 3}}}), "");
 }
 
+// Returns the pages that a complete set of 4 pages lists in 10 minutes, if each pass fails to
+// delete the duplicates of `stripes`.
+int count_idle_pages(double share, const std::vector<ListedStripe>& stripes) {
+  MemberTable members;
+  members.epoch = 2;
+  members.share = share;
+  for (TargetId target = 0; target < 6; ++target) members.running_members[target] = {target};
+  RepairScan scan;
+  TimePoint now;
+  scan.handle_member_change(members, now);
+  int page_count = 0;
+  for (const TimePoint end_time = now + std::chrono::minutes(10); now < end_time;
+       now += std::chrono::milliseconds(100)) {
+    if (!scan.select_range(members, now)) continue;
+    for (StripeId stripe = 1; stripe < 4; ++stripe) scan.add_page({{}, {1, stripe}}, members, now);
+    scan.add_page({stripes, kEndKey}, members, now);
+    page_count += 4;
+    while (const auto state = scan.take_stripe(now)) {
+      scan.record_result(*state, make_error(EAGAIN, "a completion has deleted it"), now);
+    }
+  }
+  return page_count;
+}
+
+TEST(RepairScanTest, CompleteSetsOfAMemberListAPageEveryTwoSecondsInAll) {
+  const ListedStripe duplicated{{}, 2, 2, 2, {{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 3}}};
+  for (const int set_count : {1, 16}) {
+    for (const auto& stripes : {std::vector<ListedStripe>{}, {duplicated}}) {
+      const int page_count = set_count * count_idle_pages(1.0 / set_count, stripes);
+      EXPECT_GE(page_count, 240) << set_count << " " << stripes.size();
+      EXPECT_LE(page_count, 300 + 8 * set_count) << set_count << " " << stripes.size();
+    }
+  }
+}
+
 class FullPassTest : public testing::Test {
  protected:
   FullPassTest() {

@@ -18,12 +18,18 @@ constexpr Duration kAbsentMemberDelay = 5s;
 constexpr Duration kMinIdleInterval = 10s;
 constexpr Duration kMinDegradedIdleInterval = 60s;
 constexpr Duration kMaxIdleInterval = 1h;
-constexpr Duration kIdleIntervalPerPage = 2s;
+constexpr Duration kIdleIntervalPerPage = 2s;  // For all sets of a member together.
 constexpr size_t kMaxQueuedCount = 2048;
 // With this many irregular stripes in a page of entries, over a third of the digests differ.
 constexpr size_t kMinDenseCount = kBucketCount * kMaxListedCount / kMaxExaminedCount / 2;
 constexpr int kMaxLostFileCount = 256;
 constexpr size_t kMinStripeWidth = 3;
+
+// Returns the time from a pass of `page_count` pages to the next one that is not urgent.
+Duration get_idle_interval(int page_count, double share) {
+  return std::min(std::chrono::duration_cast<Duration>(page_count * kIdleIntervalPerPage / share),
+                  kMaxIdleInterval);
+}
 
 bool has_shared_domain(const MemberTable& members) {
   std::set<size_t> domains;
@@ -107,6 +113,7 @@ std::optional<ListingRange> RepairScan::select_range(const MemberTable& members,
 void RepairScan::add_page(StripePage page, const MemberTable& members, TimePoint now) {
   Pass& pass = pass_.value();
   ++pass.page_count;
+  pass.share = members.share;
   size_t irregular_count = 0;
   for (ListedStripe& stripe : page.stripes) {
     const bool is_incomplete = needs_repair(stripe, members);
@@ -160,9 +167,11 @@ void RepairScan::record_result(const StripeState& state,
         describe_blocked_drain(state.stripe.address.inode, pass_->has_interrupted_drain));
     if (was_incomplete) ++pass_->undrainable_count;
     pass_->needs_repetition = true;
-  } else if (!result) {
+  } else if (!result && !was_incomplete) {
     // Deleting a duplicate is no repair, and routinely fails if a completion deletes it first.
-    if (was_incomplete) progress_.set_last_error(result.error().message);
+    pass_->has_kept_duplicate = true;
+  } else if (!result) {
+    progress_.set_last_error(result.error().message);
     pass_->needs_repetition = true;
   } else if (result->awaits_absent_disk()) {
     pass_->awaits_absent_disk = pass_->needs_repetition = true;
@@ -193,10 +202,13 @@ void RepairScan::finish_pass_if_done(TimePoint now) {
   full_page_count_ = std::max(pass.page_count, pass.may_skip_files ? full_page_count_ : 0);
   if (!pass.may_skip_files) full_pass_time_ = now;
   // Nor may it postpone the next one, which alone finds the rows that an index has lost.
-  const Duration idle_interval =
-      std::max(std::min(full_page_count_ * kIdleIntervalPerPage, kMaxIdleInterval) -
-                   (now - full_pass_time_.value_or(now)),
-               is_degraded ? kMinDegradedIdleInterval : kMinIdleInterval);
+  Duration idle_interval = std::max(
+      get_idle_interval(full_page_count_, pass.share) - (now - full_pass_time_.value_or(now)),
+      is_degraded ? kMinDegradedIdleInterval : kMinIdleInterval);
+  // Beside writers nearly every pass keeps a duplicate, so a prompt retry would list without end.
+  if (pass.has_kept_duplicate) {
+    idle_interval = std::min(idle_interval, get_idle_interval(pass.page_count, pass.share));
+  }
   retry_delay_ = pass.needs_repetition || needs_pass_
                      ? std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay)
                      : Duration{};

@@ -45,8 +45,10 @@ class RepairScan final : public StripeScan {
     bool has_wrapped = false;
     bool is_listed = false;
     bool needs_repetition = false;
-    bool has_dense_page = false;  // Digests would skip too few stripes to be worth their cost.
+    bool has_kept_duplicate = false;  // Its deletion has failed.
+    bool has_dense_page = false;      // Digests would skip too few stripes to be worth their cost.
     int page_count = 0;
+    double share = 1;  // See MemberTable::share.
     std::deque<Entry> urgent_queue;
     std::deque<Entry> queue;
     std::map<StripeKey, bool> running_stripes;  // With Entry::is_incomplete.
