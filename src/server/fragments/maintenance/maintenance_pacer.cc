@@ -28,9 +28,13 @@ constexpr double kMaxGrowthBelowShare = 1.5;
 // Shorter transfers wait in no long queue.
 constexpr double kShortTransferSeconds = 0.020;
 constexpr double kShortTransferSecondsWithWriters = 0.012;
-// Nor do longer ones that took nearly as long among few tasks, unless writers saturate the members.
-constexpr double kMaxQueueingRatio = 1.5;
-constexpr double kMaxSlowdownWithLongTransfers = 1.12;
+// A repair with longer ones keeps this many tasks in queues, as TCP Vegas does with packets. Under
+// a limit on the delay, the overlapping set with the highest limit would displace the others.
+constexpr double kQueuedTasksPerMember = 3;
+// Writers keep their rate while their flushes leave them idle time. Other writers lose as much as
+// their latency rises.
+constexpr double kMaxWriterUtilization = 0.85;
+constexpr double kMaxSlowdownWithoutIdleTime = 1.12;
 constexpr double kUnqueuedSampleWeight = 0.25;
 constexpr double kMaxUnqueuedCountRatio = 1.32;  // Up to this multiple of the counts below.
 constexpr double kUnqueuedTasksPerMember = 4;
@@ -76,6 +80,17 @@ float WriterLatencyMonitor::get_slowdown(TimePoint now) const {
                             (usual_microseconds_ + kToleranceMicroseconds));
 }
 
+void WriterUtilizationMonitor::record_report(float utilization) {
+  ++report_count_;
+  sum_ += utilization >= 0 && utilization <= 1 ? utilization : 1;
+}
+
+void WriterUtilizationMonitor::finish_interval() {
+  mean_.reset();
+  if (report_count_ == 0) return;
+  mean_ = std::exchange(sum_, 0) / static_cast<double>(std::exchange(report_count_, 0));
+}
+
 void ByteRateMonitor::record_counter(uint64_t byte_count, TimePoint now) {
   if (now == sample_time_) return;
   const std::chrono::duration<double> elapsed = now - std::exchange(sample_time_, now);
@@ -90,8 +105,12 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
     interval_.start_time = std::max(interval_.start_time, now - duration);
   }
   if (result.writer_slowdown() > 0) {
-    interval_.slowdown_sum += result.writer_slowdown();
+    interval_.log_slowdown_sum += std::log(result.writer_slowdown());
     ++interval_.slowdown_count;
+  }
+  if (result.has_writer_utilization()) {
+    interval_.utilization_sum += result.writer_utilization();
+    ++interval_.utilization_count;
   }
   uint32_t transfer_count = 1;
   if (task.goal == wire::MaintenanceTask::REPAIR && result.written_bytes() > 0) {
@@ -108,17 +127,25 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
 
 double MaintenancePacer::compute_growth(const Interval& interval) const {
   const double seconds = interval.get_transfer_seconds();
-  const double queueing_growth = kMaxQueueingRatio * unqueued_seconds_ / seconds;
+  const double queueing_growth =
+      unqueued_seconds_ > 0
+          ? unqueued_seconds_ / seconds + kQueuedTasksPerMember / tasks_per_member_
+          : 0;
   if (interval.slowdown_count == 0) {
     return std::max(
         std::clamp(std::max(kShortTransferSeconds / seconds, queueing_growth), 0.75, 2.0),
         kUnqueuedTasksPerMember / tasks_per_member_);
   }
-  const double slowdown = interval.slowdown_sum / interval.slowdown_count;
-  const double growth =
-      std::max({kShortTransferSecondsWithWriters / seconds,
-                std::min(queueing_growth, kMaxSlowdownWithLongTransfers / slowdown),
-                kUnqueuedTasksWithWriters / tasks_per_member_});
+  // One stalled member would dominate the arithmetic mean.
+  const double slowdown = std::exp(interval.log_slowdown_sum / interval.slowdown_count);
+  double writer_growth = kMaxSlowdownWithoutIdleTime / slowdown;
+  if (interval.utilization_count > 0 && SEAMFS_RULE("repair.writer_utilization")) {
+    const double utilization = interval.utilization_sum / interval.utilization_count + 1e-6;
+    writer_growth = std::max(writer_growth, kMaxWriterUtilization / utilization);
+  }
+  const double growth = std::max({kShortTransferSecondsWithWriters / seconds,
+                                  std::min(queueing_growth, writer_growth),
+                                  kUnqueuedTasksWithWriters / tasks_per_member_});
   return std::min(std::clamp(growth, 1 / kMaxGrowthWithWriters, kMaxGrowthWithWriters),
                   kMaxSlowdown / slowdown);
 }

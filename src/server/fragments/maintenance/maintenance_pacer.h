@@ -23,6 +23,20 @@ class WriterLatencyMonitor {
   TimePoint maintenance_end_time_;
 };
 
+// The recent mean of the `flush_utilization` that clients report to one target.
+class WriterUtilizationMonitor {
+ public:
+  void record_report(float utilization);
+  // To be called periodically. An interval without reports makes the mean unknown.
+  void finish_interval();
+  [[nodiscard]] std::optional<float> get_mean() const { return mean_; }
+
+ private:
+  uint64_t report_count_ = 0;
+  double sum_ = 0;
+  std::optional<float> mean_;
+};
+
 // The recent rate at which a counter of bytes rises.
 class ByteRateMonitor {
  public:
@@ -36,8 +50,8 @@ class ByteRateMonitor {
 };
 
 // Decides how many maintenance tasks of a set run at a time. The count falls while tasks queue or
-// the writers are slowed down, but rises while repair has less than its guaranteed share of the
-// bytes that the members transfer. See journal/measurements/repair-on-machines.md.
+// the writers lose throughput, but rises while repair has less than its guaranteed share of the
+// bytes that the members transfer. See journal/decisions/repair-beside-paced-writers.md.
 class MaintenancePacer {
  public:
   // `member_count` is the number of members whose capacity this set may use.
@@ -54,7 +68,9 @@ class MaintenancePacer {
     int task_count = 0;
     double transfer_seconds_sum = 0;
     int slowdown_count = 0;
-    double slowdown_sum = 0;
+    double log_slowdown_sum = 0;
+    int utilization_count = 0;
+    double utilization_sum = 0;
     int repair_count = 0;
     double repair_bytes = 0;         // That the links have carried.
     double guaranteed_rate_sum = 0;  // Of one member, in bytes per second.

@@ -80,6 +80,7 @@ Status MaintenanceService::run_task(const wire::FragmentRequest& request,
     result->set_put_bytes_per_second(put_rate_.get_bytes_per_second());
     result->set_writer_slowdown(
         std::max(flush_latency_.get_slowdown(now), put_latency_.get_slowdown(now)));
+    if (const auto mean = writer_utilization_.get_mean()) result->set_writer_utilization(*mean);
     wire::FragmentResponse response;
     *response.mutable_maintenance() = *std::move(result);
     callback(std::move(response));
@@ -118,9 +119,10 @@ void MaintenanceService::handle_map_change() {
   }
 }
 
-void MaintenanceService::record_put_latency(uint64_t microseconds) {
+void MaintenanceService::record_put_feedback(const wire::FragmentRequestBatch& batch) {
   ++put_count_;
-  put_microseconds_ += std::min(microseconds, kMaxPutMicroseconds);
+  put_microseconds_ += std::min(batch.last_put_latency_us(), kMaxPutMicroseconds);
+  if (batch.has_flush_utilization()) writer_utilization_.record_report(batch.flush_utilization());
 }
 
 void MaintenanceService::run_periodic_work() {
@@ -131,6 +133,7 @@ void MaintenanceService::run_periodic_work() {
   crop_reporter_.send_reports();
   recent_reporter_.send_reports();
   converter_.run_periodic_work();
+  writer_utilization_.finish_interval();
   put_rate_.record_counter(context_.counters.fragment_written_bytes_total(),
                            context_.runtime.get_time());
   put_latency_.record_counters(put_count_, put_microseconds_, context_.runtime.get_time());

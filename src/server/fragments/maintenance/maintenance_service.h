@@ -25,8 +25,8 @@ class MaintenanceService {
   Status start_sum(const wire::FragmentRequest& request, Callback<PartialSum> callback);
   void handle_corruption(ChunkId chunk);
   void handle_map_change();
-  // `microseconds` is what a client has measured.
-  void record_put_latency(uint64_t microseconds);
+  // `batch` is a client's, and has `last_put_latency_us`.
+  void record_put_feedback(const wire::FragmentRequestBatch& batch);
   InlineConverter& get_converter() { return converter_; }
   [[nodiscard]] const stripe::StripeWriter& get_cleaner_writer() const {
     return references_.get_writer();
@@ -58,6 +58,7 @@ class MaintenanceService {
   InlineConverter converter_{context_, references_};
   WriterLatencyMonitor flush_latency_;
   WriterLatencyMonitor put_latency_;
+  WriterUtilizationMonitor writer_utilization_;
   ByteRateMonitor put_rate_;
   uint64_t put_count_ = 0;
   uint64_t put_microseconds_ = 0;

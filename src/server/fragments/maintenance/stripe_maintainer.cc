@@ -26,6 +26,7 @@ constexpr Duration kRepairBalancingDelay = 5s;
 // While a scan runs tasks, each of lower priority keeps this fraction of the limit.
 constexpr size_t kBackgroundShareDivisor = 4;
 // While collection rewrites nothing, its tasks move no bytes, and must keep up with overwrites.
+// Nor do most completions, which must keep up with the duplicates of resent fragments.
 constexpr size_t kMinChecksPerMember = 8;
 
 // The sets that overlap divide the checks of their sweeps.
@@ -186,19 +187,33 @@ double StripeMaintainer::count_paced_members() const {
   return members_.share * static_cast<double>(members_.running_members.size());
 }
 
+MaintenancePacer& StripeMaintainer::get_pacer(const ScanState& state) {
+  return state.scan == &repair_ ? repair_pacer_ : background_pacer_;
+}
+
+size_t StripeMaintainer::get_task_limit(const ScanState& state, size_t prior_count) {
+  const size_t max_count = get_pacer(state).get_max_task_count(count_paced_members());
+  if (state.scan == &repair_) return max_count;
+  // Scrubbing and balancing are never urgent.
+  if (state.scan == &scrub_ || state.scan == &balancing_) prior_count = max_count;
+  const size_t limit = std::max(max_count - std::min(max_count, prior_count),
+                                max_count / kBackgroundShareDivisor + 1);
+  const bool runs_checks =
+      state.scan == &completion_
+          ? SEAMFS_RULE("repair.completion_limit")
+          : state.scan == &collection_ &&
+                checks_since_rewrite_ > kMinChecksPerMember * members_.running_members.size();
+  if (!runs_checks) return limit;
+  return std::max(limit, static_cast<size_t>(kMinChecksPerMember * count_paced_members()));
+}
+
 void StripeMaintainer::advance_scans() {
   update_scrub();
   const TimePoint now = context_.runtime.get_time();
-  const size_t max_count = pacer_.get_max_task_count(count_paced_members());
   completion_.set_is_overloaded(now < context_.overload_end_time);
   size_t prior_count = 0;
   for (ScanState& state : scans_) {
-    size_t limit = std::max(max_count - std::min(max_count, prior_count),
-                            max_count / kBackgroundShareDivisor + 1);
-    if (state.scan == &collection_ &&
-        checks_since_rewrite_ > kMinChecksPerMember * members_.running_members.size()) {
-      limit = std::max(limit, static_cast<size_t>(kMinChecksPerMember * count_paced_members()));
-    }
+    const size_t limit = get_task_limit(state, prior_count);
     // Closing a stripe in progress would make its writer send it again (S9).
     const bool is_paused = state.scan == &collection_ && now < context_.overload_end_time;
     while (!is_paused && state.running_count < limit) {
@@ -206,10 +221,8 @@ void StripeMaintainer::advance_scans() {
       if (!task) break;
       start_task(state, *std::move(task));
     }
-    if (state.running_count >= limit) pacer_.record_reached_limit();
+    if (state.running_count >= limit) get_pacer(state).record_reached_limit();
     prior_count += state.running_count;
-    // Scrubbing and balancing are never urgent.
-    if (state.scan == &collection_) prior_count = max_count;
     if (!state.is_listing && now >= state.next_listing_time) start_listing(state);
   }
 }
@@ -255,8 +268,8 @@ void StripeMaintainer::start_task(ScanState& state, StripeState task) {
             reply->response->maintenance().written_bytes() > 0 ? 0 : checks_since_rewrite_ + 1;
       }
       poll_members();
-      pacer_.record_task(task, reply->response->maintenance(), end_time - now,
-                         count_paced_members(), end_time);
+      get_pacer(state).record_task(task, reply->response->maintenance(), end_time - now,
+                                   count_paced_members(), end_time);
       state.scan->record_result(task, reply->response->maintenance(), end_time);
     } else {
       if (state.running_count == 0) state.next_listing_time = end_time + kListingRetryDelay;

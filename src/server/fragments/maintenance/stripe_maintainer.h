@@ -40,6 +40,9 @@ class StripeMaintainer {
   void update_scrub();
   void update_balancing();
   [[nodiscard]] double count_paced_members() const;
+  MaintenancePacer& get_pacer(const ScanState& state);
+  // `prior_count` is the number of tasks that the scans of higher priority run.
+  size_t get_task_limit(const ScanState& state, size_t prior_count);
   void advance_scans();
   void start_listing(ScanState& state);
   void start_task(ScanState& state, StripeState task);
@@ -58,7 +61,8 @@ class StripeMaintainer {
   FullScan balancing_{wire::MaintenanceTask::BALANCE};
   std::array<ScanState, 5> scans_{
       {{&completion_}, {&repair_}, {&collection_}, {&scrub_}, {&balancing_}}};  // By priority.
-  MaintenancePacer pacer_;
+  MaintenancePacer repair_pacer_;
+  MaintenancePacer background_pacer_;  // For the other scans.
   std::set<StripeKey> running_stripes_;
   std::multiset<TargetId> busy_workers_;          // One entry for each running task.
   std::map<TargetId, wire::Version> watermarks_;  // Of the members that have answered a poll.

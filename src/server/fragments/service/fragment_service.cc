@@ -42,7 +42,7 @@ void FragmentService::handle_message(ReceivedMessage message) {
   }
   if (const auto& batch = message.header.fragment_requests();
       batch.has_last_put_latency_us() && message.peer_role != Role::kServer) {
-    maintenance_.record_put_latency(batch.last_put_latency_us());
+    maintenance_.record_put_feedback(batch);
   }
   PayloadReader payload(std::move(message.payload), std::move(message.verified_slices));
   for (const wire::FragmentRequest& request : message.header.fragment_requests().requests()) {
