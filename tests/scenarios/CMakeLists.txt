@@ -63,6 +63,10 @@ seamfs_add_rule_test(repair.partial_sums scenario_test
                      RepairCostTest.NoServerReceivesMoreThanOneFragmentForARebuild)
 seamfs_add_rule_test(repair.fastest_holders scenario_test
                      RepairLinkTest.SlowHolderIsLeftOutOfTheChains)
+seamfs_add_rule_test(repair.writer_utilization scenario_test
+                     PacedSurveyTest.RepairUsesTheIdleTimeOfWritersAndGrowsWithTheCluster)
+seamfs_add_rule_test(repair.completion_limit scenario_test
+                     UnevenFleetTest.SlowDeletionsOfDuplicatesDelayNoCompletion)
 seamfs_add_rule_test(repair.file_digests scenario_test
                      RepairCostTest.RestartListsNoFragmentOfACompleteFile)
 seamfs_add_rule_test(repair.reported_indexes scenario_test

@@ -1,6 +1,9 @@
 // Stripe repair on disks or links that a survey saturates.
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "scenarios/scenario.h"
 #include "simulation/runner/stripe_checker.h"
@@ -42,8 +45,10 @@ class RepairPacingTest : public testing::Test {
           sync_latencies.push_back(cluster.get_time() - *start);
         }
         if (writer.is_syncing &&
-            static_cast<double>(batch_count) >
-                max_rate * std::chrono::duration<double>(cluster.get_time() - start_time).count()) {
+            (cluster.get_time() < writer.next_batch_time ||
+             static_cast<double>(batch_count) >
+                 max_rate *
+                     std::chrono::duration<double>(cluster.get_time() - start_time).count())) {
           continue;
         }
         EXPECT_TRUE(!writer.call || writer.call->wait_for_result());
@@ -55,6 +60,7 @@ class RepairPacingTest : public testing::Test {
         }
         writer.call = writer.file.start_write(writer.size, std::string(batch_bytes, 'x'));
         writer.size += batch_bytes;
+        writer.next_batch_time += batch_interval;
         ++batch_count;
       }
     }
@@ -107,12 +113,14 @@ class RepairPacingTest : public testing::Test {
     bool is_syncing = true;
     uint64_t size = 0;
     std::optional<Duration> sync_start_time;
+    Duration next_batch_time{};
   };
   SimulatedCluster cluster;
   uint64_t batch_bytes = 16 * kKiB;
   std::vector<Duration> sync_latencies;
   std::vector<Writer> writers;
-  double max_rate = 1e9;  // In batches per second.
+  double max_rate = 1e9;      // In batches per second.
+  Duration batch_interval{};  // Of each writer, which catches up after a delay.
 };
 
 TEST_F(RepairPacingTest, SurveyAt60PercentKeepsItsRateAndRepairUsesAllDisks) {
@@ -280,6 +288,50 @@ class NoisyRepairTest : public RepairLinkTest {
 // It reaches 0.46, and 0.15 if every long transfer lowers the task count.
 TEST_F(NoisyRepairTest, LongTransfersDoNotHoldRepairAtItsMinimum) {
   verify_repair_under_survey(4s, /*min_efficiency=*/0.33);
+}
+
+// Each writer keeps its own schedule. The delays are long and uneven, and grow by a quarter when a
+// server fails, as they do over time on busy virtual machines.
+class PacedSurvey : public RepairLinkTest {
+ public:
+  explicit PacedSurvey(size_t server_count)
+      : RepairLinkTest(server_count, kPacedDataCount,
+                       {.min_latency = 4ms, .max_latency = 40ms, .stall_probability = 0.01}) {}
+
+  // Returns the most fragments that the servers have rebuilt within a second.
+  int measure_repair_rate(Duration interval, Duration fill_duration) {
+    fill_cluster(fill_duration);
+    batch_interval = interval;
+    for (size_t index = 0; index < writers.size(); ++index) {
+      writers[index].next_batch_time = cluster.get_time() + interval * index / writers.size();
+    }
+    run_survey_for(1s);
+    cluster.add_message_observer([this](const MessageView& message) {
+      for (const auto& request : message.header.fragment_requests().requests()) {
+        if (request.has_rebuild()) ++rebuild_counts_[cluster.get_time() / 1s];
+      }
+    });
+    cluster.get_fabric().get_options().max_latency = 50ms;
+    const Repair repair = repair_lost_servers({6});
+    EXPECT_TRUE(cluster.is_fully_replicated());
+    EXPECT_GE(repair.survey_rate, 0.97 * static_cast<double>(writers.size()) / (interval / 1.0s));
+    const auto counts = std::views::values(rebuild_counts_);
+    fmt::print("rebuild_counts={}\n", fmt::join(counts, ","));
+    return counts.empty() ? 0 : std::ranges::max(counts);
+  }
+
+ private:
+  static constexpr uint32_t kPacedDataCount = 8;
+
+  void TestBody() override {}
+
+  std::map<int64_t, int> rebuild_counts_;  // By second.
+};
+
+TEST(PacedSurveyTest, RepairUsesTheIdleTimeOfWritersAndGrowsWithTheCluster) {
+  const int small_rate = PacedSurvey(14).measure_repair_rate(400ms, 5s);
+  ASSERT_GE(small_rate, 70);  // It is about 100, and 37 if every slowdown lowers the task count.
+  EXPECT_GE(PacedSurvey(42).measure_repair_rate(400ms, 8s), 2 * small_rate);
 }
 
 class RepairScaleTest : public RepairLinkTest, public testing::WithParamInterface<size_t> {

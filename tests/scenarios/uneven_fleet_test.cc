@@ -154,6 +154,37 @@ TEST(UnevenFleetTest, BacklogOfDuplicatesIsNotReportedAsMissingFragments) {
   EXPECT_LE(reported_count, incomplete_count);
 }
 
+TEST(UnevenFleetTest, SlowDeletionsOfDuplicatesDelayNoCompletion) {
+  FleetScenario scenario(20);
+  SimulatedCluster& cluster = scenario.cluster;
+  const std::string coordinator =
+      get_server_name(cluster.get_map().stripe_sets.begin()->second.coordinator());
+  cluster.get_fabric().hold_messages([coordinator](const MessageView& message) {
+    return message.destination != coordinator &&
+           std::ranges::any_of(message.header.fragment_requests().requests(),
+                               &wire::FragmentRequest::has_delete_duplicate);
+  });
+  const auto checked_stripes = std::make_shared<std::set<StripeId>>();
+  cluster.add_message_observer([checked_stripes](const MessageView& message) {
+    for (const wire::FragmentRequest& request : message.header.fragment_requests().requests()) {
+      if (request.maintain().goal() == wire::MaintenanceTask::COMPLETE) {
+        checked_stripes->insert(request.stripe());
+      }
+    }
+  });
+  for (size_t index = 0; index < 4; ++index) scenario.start_stalls(scenario.other_servers[index]);
+  scenario.save_batches(200, 190ms);
+  scenario.allows_stalls = false;
+  cluster.run_for(3s);
+  size_t duplicate_count = 0;
+  for (const auto& [address, fragments] : read_stored_stripes(cluster)) {
+    if (fragments.size() <= fragments.front().shape.get_width()) continue;
+    ++duplicate_count;
+    EXPECT_TRUE(checked_stripes->contains(address.stripe)) << address.stripe;
+  }
+  EXPECT_GT(duplicate_count, 40);
+}
+
 TEST(UnevenFleetTest, SlowDiskOrLinkDelaysNoSyncByHalfASecond) {
   constexpr uint64_t kRate = 4'000'000;
   for (const size_t server_count : {6, 16}) {

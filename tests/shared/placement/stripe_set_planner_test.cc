@@ -171,6 +171,20 @@ TEST(StripeSetPlannerTest, SharesOfTheSetsUnderRepairAddUpToTheCluster) {
   EXPECT_LE(member_count, 119);
 }
 
+TEST(StripeSetPlannerTest, SetThatHasLostTwoMembersHasTwiceTheShare) {
+  PlannedSets cluster(120, 0, 1);
+  const wire::StripeSet damaged_set = cluster.get_newest_set();
+  cluster.mark_out(damaged_set.members(0).target());
+  cluster.mark_out(damaged_set.members(1).target());
+  cluster.apply_plans();
+  std::map<int64_t, std::vector<double>> shares;  // By the number of lost members.
+  for (const auto& [id, set] : cluster.map.stripe_sets) {
+    shares[std::ranges::count_if(set.members(), &wire::StripeSet::Member::is_leaving)].push_back(
+        compute_set_share(cluster.map, set));
+  }
+  EXPECT_GT(std::ranges::min(shares.at(2)), 1.5 * std::ranges::max(shares.at(1)));
+}
+
 TEST(StripeSetPlannerTest, DrainsLowerDefaultParityAndFailuresDoNot) {
   PlannedSets cluster(8);
   for (const TargetId id : {0, 1, 2}) cluster.mark_out(id);

@@ -28,17 +28,15 @@ constexpr double kMaxGrowthBelowShare = 1.5;
 // Shorter transfers wait in no long queue.
 constexpr double kShortTransferSeconds = 0.020;
 constexpr double kShortTransferSecondsWithWriters = 0.012;
-// A repair with longer ones keeps this many tasks in queues, as TCP Vegas does with packets. Under
-// a limit on the delay, the overlapping set with the highest limit would displace the others.
-constexpr double kQueuedTasksPerMember = 3;
+// With longer ones, a repair bounds its tasks for each member times the seconds of a transfer. Sets
+// that overlap see the same delays, so a limit without a baseline gives them equal counts.
+constexpr double kMaxTaskSecondsPerMember = 0.4;
 // Writers keep their rate while their flushes leave them idle time. Other writers lose as much as
 // their latency rises.
 constexpr double kMaxWriterUtilization = 0.85;
 constexpr double kMaxSlowdownWithoutIdleTime = 1.12;
-constexpr double kUnqueuedSampleWeight = 0.25;
-constexpr double kMaxUnqueuedCountRatio = 1.32;  // Up to this multiple of the counts below.
 constexpr double kUnqueuedTasksPerMember = 4;
-constexpr double kUnqueuedTasksWithWriters = 1.5;
+
 constexpr double kMaxTasksPerMember = 32;
 constexpr uint32_t kMinTransferCount = 4;  // One after the other, in each task.
 
@@ -127,9 +125,10 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
 
 double MaintenancePacer::compute_growth(const Interval& interval) const {
   const double seconds = interval.get_transfer_seconds();
+  // In a queue, the time of a transfer is proportional to the count.
   const double queueing_growth =
-      unqueued_seconds_ > 0
-          ? unqueued_seconds_ / seconds + kQueuedTasksPerMember / tasks_per_member_
+      interval.repair_count > 0
+          ? std::sqrt(kMaxTaskSecondsPerMember / (tasks_per_member_ * seconds))
           : 0;
   if (interval.slowdown_count == 0) {
     return std::max(
@@ -152,20 +151,12 @@ double MaintenancePacer::compute_growth(const Interval& interval) const {
 
 void MaintenancePacer::update_task_count(double member_count, TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
-  const double unqueued_count =
-      interval.slowdown_count > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember;
-  if (interval.repair_count == 0) {
-    if (!interval.has_reached_limit) unqueued_seconds_ = 0;
-  } else if (unqueued_seconds_ == 0) {
-    unqueued_seconds_ = interval.get_transfer_seconds();
-  } else if (tasks_per_member_ < unqueued_count * kMaxUnqueuedCountRatio) {
-    unqueued_seconds_ =
-        std::lerp(unqueued_seconds_, interval.get_transfer_seconds(), kUnqueuedSampleWeight);
-  }
   // A repair keeps its count while it waits for a listing or for its next pass.
-  const double unused_factor = interval.repair_count > 0 ? 1 : 0.5;
+  const double unused_count = interval.repair_count > 0
+                                  ? tasks_per_member_
+                                  : std::max(tasks_per_member_ / 2, kUnqueuedTasksWithWriters);
   double count =
-      tasks_per_member_ * (interval.has_reached_limit ? compute_growth(interval) : unused_factor);
+      interval.has_reached_limit ? tasks_per_member_ * compute_growth(interval) : unused_count;
   if (interval.has_reached_limit && interval.repair_count > 0) {
     const double guaranteed_bytes = interval.guaranteed_rate_sum / interval.repair_count *
                                     member_count * ((now - interval.start_time) / 1.0s);

@@ -61,6 +61,8 @@ class MaintenancePacer {
   [[nodiscard]] size_t get_max_task_count(double member_count) const;
 
  private:
+  static constexpr double kUnqueuedTasksWithWriters = 1.5;  // For each member.
+
   // The sums since the last update.
   struct Interval {
     TimePoint start_time;
@@ -85,8 +87,7 @@ class MaintenancePacer {
   // Returns the factor for the task count that the delays of `interval` allow.
   [[nodiscard]] double compute_growth(const Interval& interval) const;
 
-  double tasks_per_member_ = 1;
-  double unqueued_seconds_ = 0;  // The mean time of a transfer among few tasks, or 0 if unknown.
+  double tasks_per_member_ = kUnqueuedTasksWithWriters;
   Interval interval_;
 };
 
