@@ -8,6 +8,7 @@
 - **How it was found.** The first guess was a race in `accept-loss`. With an empty tmpfs, 174 runs at a load of 20 to 130 passed, and so did about 600 seeds of that scenario in the simulator, with random delays.
   With a tmpfs of 9,000 MiB that was half full, 5 of 20 runs failed, each after such a purge. CI's own log is lost, so this is the only cause that could be reproduced.
 - **Fix.** The half is taken from what the cluster stores or can still store. With the same tmpfs, the unchanged test then passed 64 runs of 64.
+- **Regression.** At first a cluster to which other programs had left no byte needed no reserve, so a deleted file kept its writers' refused bytes. Two scenarios of `RefusedFlushTest` showed that.
 - **Rejected.** A fixed capacity in the test: an operator's trash would still go because of another program's files, and no purge frees those.
 - **Test.** `SharedFileSystemTest.RemovalOfServersPurgesNothingFromAnEmptyCluster`.
 - **Cost.** A small cluster on a shared file system starts to purge later, as one on a dedicated disk of its remaining size does.

@@ -120,8 +120,10 @@ uint64_t TrashPurger::compute_shortage_bytes() {
   const uint64_t own_bytes = reservations_.compute_own_capacity(space);
   uint64_t reserve_bytes = own_bytes / kReserveDivisor;
   if (has_all_disks) {
-    reserve_bytes = reservations_.count_unwritten_bytes() +
-                    std::max(reserve_bytes, std::min(own_bytes / 2, kMinReserveBytes));
+    // Space is also short if other programs have left none, so that own_bytes is 0.
+    reserve_bytes =
+        reservations_.count_unwritten_bytes() +
+        std::max(reserve_bytes, std::clamp<uint64_t>(own_bytes / 2, 1, kMinReserveBytes));
   }
   uint64_t shortage_bytes = reserve_bytes - std::min(reserve_bytes, capacity.free_bytes);
   if (const auto shortfall = find_rebuild_shortfall(state_.map, space);
