@@ -296,7 +296,11 @@ class PacedSurvey : public RepairLinkTest {
  public:
   explicit PacedSurvey(size_t server_count)
       : RepairLinkTest(server_count, kPacedDataCount,
-                       {.min_latency = 4ms, .max_latency = 40ms, .stall_probability = 0.01}) {}
+                       {.min_latency = 4ms, .max_latency = 40ms, .stall_probability = 0.01}) {
+    for (size_t index = 0; index < server_count; ++index) {
+      cluster.get_fabric().set_link_rates(get_server_name(index), kPacedLinkRate, kPacedLinkRate);
+    }
+  }
 
   // Returns the most fragments that the servers have rebuilt within a second.
   int measure_repair_rate(Duration interval, Duration fill_duration) {
@@ -322,6 +326,7 @@ class PacedSurvey : public RepairLinkTest {
 
  private:
   static constexpr uint32_t kPacedDataCount = 8;
+  static constexpr uint64_t kPacedLinkRate = 1'000'000;
 
   void TestBody() override {}
 
@@ -330,8 +335,8 @@ class PacedSurvey : public RepairLinkTest {
 
 TEST(PacedSurveyTest, RepairUsesTheIdleTimeOfWritersAndGrowsWithTheCluster) {
   const int small_rate = PacedSurvey(14).measure_repair_rate(400ms, 5s);
-  ASSERT_GE(small_rate, 70);  // It is about 100, and 37 if every slowdown lowers the task count.
-  EXPECT_GE(PacedSurvey(42).measure_repair_rate(400ms, 8s), 2 * small_rate);
+  ASSERT_GE(small_rate, 110);  // It is about 190, and 47 if every slowdown lowers the task count.
+  EXPECT_GE(PacedSurvey(42).measure_repair_rate(400ms, 10s), 2 * small_rate);
 }
 
 class RepairScaleTest : public RepairLinkTest, public testing::WithParamInterface<size_t> {

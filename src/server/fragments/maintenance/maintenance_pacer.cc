@@ -24,19 +24,21 @@ constexpr double kMinTasksPerMember = 1;
 // The latencies follow an overload only after a second or so. The limit is the same in both
 // directions, or noise would lower the count.
 constexpr double kMaxGrowthWithWriters = 1.2;
-constexpr double kMaxGrowthBelowShare = 1.5;
+// For a repair that is below its share, or has too few tasks to fill a queue.
+constexpr double kMaxFastGrowth = 1.5;
 // Shorter transfers wait in no long queue.
 constexpr double kShortTransferSeconds = 0.020;
 constexpr double kShortTransferSecondsWithWriters = 0.012;
-// With longer ones, a repair bounds its tasks for each member times the seconds of a transfer. Sets
-// that overlap see the same delays, so a limit without a baseline gives them equal counts.
-constexpr double kMaxTaskSecondsPerMember = 0.4;
+// With longer ones, a repair keeps this many tasks in queues, as TCP Vegas does with packets.
+constexpr double kQueuedTasksPerMember = 2.5;
+// A set that overestimates the unqueued time would otherwise displace those that overlap it.
+constexpr double kMaxTasksWithLongTransfers = 16;
 // Writers keep their rate while their flushes leave them idle time. Other writers lose as much as
 // their latency rises.
 constexpr double kMaxWriterUtilization = 0.85;
 constexpr double kMaxSlowdownWithoutIdleTime = 1.12;
+constexpr double kUnqueuedSampleWeight = 0.5;
 constexpr double kUnqueuedTasksPerMember = 4;
-
 constexpr double kMaxTasksPerMember = 32;
 constexpr uint32_t kMinTransferCount = 4;  // One after the other, in each task.
 
@@ -125,10 +127,10 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
 
 double MaintenancePacer::compute_growth(const Interval& interval) const {
   const double seconds = interval.get_transfer_seconds();
-  // In a queue, the time of a transfer is proportional to the count.
   const double queueing_growth =
-      interval.repair_count > 0
-          ? std::sqrt(kMaxTaskSecondsPerMember / (tasks_per_member_ * seconds))
+      unqueued_seconds_ > 0
+          ? std::min(unqueued_seconds_ / seconds + kQueuedTasksPerMember / tasks_per_member_,
+                     kMaxTasksWithLongTransfers / tasks_per_member_)
           : 0;
   if (interval.slowdown_count == 0) {
     return std::max(
@@ -145,12 +147,25 @@ double MaintenancePacer::compute_growth(const Interval& interval) const {
   const double growth = std::max({kShortTransferSecondsWithWriters / seconds,
                                   std::min(queueing_growth, writer_growth),
                                   kUnqueuedTasksWithWriters / tasks_per_member_});
-  return std::min(std::clamp(growth, 1 / kMaxGrowthWithWriters, kMaxGrowthWithWriters),
+  const double max_growth = interval.repair_count > 0 && tasks_per_member_ < kQueuedTasksPerMember
+                                ? kMaxFastGrowth
+                                : kMaxGrowthWithWriters;
+  return std::min(std::clamp(growth, 1 / kMaxGrowthWithWriters, max_growth),
                   kMaxSlowdown / slowdown);
 }
 
 void MaintenancePacer::update_task_count(double member_count, TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
+
+  // The deletions of duplicates are much shorter.
+  if (2 * interval.repair_count <= interval.task_count) {
+    if (!interval.has_reached_limit && interval.repair_count == 0) unqueued_seconds_ = 0;
+  } else if (unqueued_seconds_ == 0) {
+    unqueued_seconds_ = interval.get_transfer_seconds();
+  } else if (tasks_per_member_ < kQueuedTasksPerMember) {
+    unqueued_seconds_ =
+        std::lerp(unqueued_seconds_, interval.get_transfer_seconds(), kUnqueuedSampleWeight);
+  }
   // A repair keeps its count while it waits for a listing or for its next pass.
   const double unused_count = interval.repair_count > 0
                                   ? tasks_per_member_
@@ -160,8 +175,8 @@ void MaintenancePacer::update_task_count(double member_count, TimePoint now) {
   if (interval.has_reached_limit && interval.repair_count > 0) {
     const double guaranteed_bytes = interval.guaranteed_rate_sum / interval.repair_count *
                                     member_count * ((now - interval.start_time) / 1.0s);
-    count = std::max(count, tasks_per_member_ * std::min(guaranteed_bytes / interval.repair_bytes,
-                                                         kMaxGrowthBelowShare));
+    count = std::max(count, tasks_per_member_ *
+                                std::min(guaranteed_bytes / interval.repair_bytes, kMaxFastGrowth));
   }
   tasks_per_member_ = std::clamp(count, kMinTasksPerMember, kMaxTasksPerMember);
 }

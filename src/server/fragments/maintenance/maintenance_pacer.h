@@ -88,6 +88,7 @@ class MaintenancePacer {
   [[nodiscard]] double compute_growth(const Interval& interval) const;
 
   double tasks_per_member_ = kUnqueuedTasksWithWriters;
+  double unqueued_seconds_ = 0;  // The mean time of a transfer among few tasks, or 0 if unknown.
   Interval interval_;
 };
 

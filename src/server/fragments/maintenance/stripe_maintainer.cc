@@ -68,6 +68,8 @@ void StripeMaintainer::handle_map_change() {
   members_ = std::move(members);
   const TimePoint now = context_.runtime.get_time();
   if (!is_changed) return;
+  // The measurements of an earlier repair are outdated.
+  if (repair_.get_progress().is_complete()) repair_pacer_ = {};
   member_scope_.cancel_callbacks();
   watermarks_.clear();
   unanswered_poll_count_ = 0;
