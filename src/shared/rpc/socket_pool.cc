@@ -41,6 +41,22 @@ std::shared_ptr<SocketPool::Entry> SocketPool::acquire_socket(const Key& key,
   return entry;
 }
 
+std::shared_ptr<SocketPool::Entry> SocketPool::select_carrier(Key key, std::shared_ptr<Entry> own) {
+  if (key.traffic_class != TrafficClass::kSharedRequests ||
+      own->socket.connection->is_established() ||
+      runtime_.get_time() - own->start_time < kMaxHandshakeWait) {
+    return own;
+  }
+  key.traffic_class = TrafficClass::kSharedFragments;
+  const auto found = entries_.find(key);
+  if (found == entries_.end()) return own;
+  const Entry& other = *found->second;
+  const bool is_usable = other.socket.connection->is_established() && !has_stalled(other) &&
+                         other.certificate_serial == own->certificate_serial &&
+                         other.last_channel_number < UINT32_MAX;
+  return is_usable ? found->second : own;
+}
+
 std::vector<Socket> SocketPool::take_all_sockets() {
   std::vector<Socket> sockets;
   for (const auto& [key, entry] : std::exchange(entries_, {})) sockets.push_back(entry->socket);

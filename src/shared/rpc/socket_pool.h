@@ -37,6 +37,10 @@ class SocketPool {
     int idle_interval_count = 0;
   };
 
+  // A new primary gets a handshake from every client at once, and needs seconds for thousands. So
+  // requests wait only this long for theirs if the socket for fragments works.
+  static constexpr Duration kMaxHandshakeWait = std::chrono::milliseconds(100);
+
   SocketPool(Runtime& runtime, std::function<Socket(const Key&)> start_socket,
              std::function<void(const Socket&)> close_socket)
       : runtime_(runtime),
@@ -46,6 +50,9 @@ class SocketPool {
   // Returns the socket for a new channel, and keeps it open while the result has a copy. Replaces a
   // socket that has stalled, or presented another certificate than this node's current one.
   std::shared_ptr<Entry> acquire_socket(const Key& key, uint64_t certificate_serial);
+  // Returns the socket that should carry the channels of `key` now. That is `own`, the result of
+  // acquire_socket(), or the socket for fragments while the one for requests is late.
+  std::shared_ptr<Entry> select_carrier(Key key, std::shared_ptr<Entry> own);
   std::vector<Socket> take_all_sockets();
 
  private:

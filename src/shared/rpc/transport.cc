@@ -212,22 +212,43 @@ class TcpTransport final : public Transport,
     const EndpointAddress endpoint = split_endpoint_address(address);
     const SocketPool::Key key{
         {endpoint.socket_address, expected_role}, std::move(relay), traffic_class};
+    const ConnectionId id = allocate_connection_id();
     Entry entry{.handler = &handler};
     uint32_t number = 0;
     if (is_shared(traffic_class)) {
-      entry.pool_entry = pool_.acquire_socket(key, certificate_->get_info().serial);
+      const auto own = pool_.acquire_socket(key, certificate_->get_info().serial);
+      entry.pool_entry = pool_.select_carrier(key, own);
+      if (traffic_class == TrafficClass::kSharedRequests &&
+          (entry.pool_entry != own || !own->socket.connection->is_established())) {
+        watch_carrier(id, key, own);
+      }
       entry.socket = entry.pool_entry->socket;
       number = ++entry.pool_entry->last_channel_number;
       wake_after_unlock(entry.socket.connection);
     } else {
       entry.socket = start_socket(key, endpoint.endpoint_index);
     }
-    const ConnectionId id = allocate_connection_id();
     entry.channel = std::make_shared<Channel>(id, number, entry.socket.connection,
                                               entry.socket.inbox, /*grants_credit=*/false);
     entry.socket.connection->request_open(entry.channel, endpoint.endpoint_index);
     connections_.emplace(id, std::move(entry));
     return id;
+  }
+
+  // Resets a channel that is on the wrong socket, so that its user reconnects on the right one.
+  // Ends when the channel is on `own`, and that is established.
+  void watch_carrier(ConnectionId id, const SocketPool::Key& key,
+                     std::shared_ptr<SocketPool::Entry> own) {
+    runtime_.schedule(SocketPool::kMaxHandshakeWait, [this, id, key, own = std::move(own)] {
+      const Entry* entry = find_entry(id);
+      if (entry == nullptr) return;
+      const Connection& connection = *own->socket.connection;
+      if (entry->pool_entry == own && (connection.is_established() || connection.is_closed())) return;
+      if (entry->pool_entry != pool_.select_carrier(key, own) || connection.is_closed()) {
+        return dispatch_failure(id, {ECONNRESET, "the requests move to another socket"});
+      }
+      watch_carrier(id, key, own);
+    });
   }
 
   Socket start_socket(const SocketPool::Key& key, uint8_t endpoint_index) {

@@ -1,9 +1,12 @@
 // Channels on shared sockets.
 
+#include <poll.h>
+
 #include <set>
 #include <thread>
 
 #include "shared/common/address.h"
+#include "shared/rpc/forwarder.h"
 #include "shared/rpc/transport_fixture.h"
 
 namespace seamfs {
@@ -219,10 +222,65 @@ TEST_P(SharedSocketTest, FragmentsShareNoThreadWithRequestsOrPeers) {
     return recorder.threads.pop_value();
   };
 
+  const std::thread::id request_thread = get_handler_thread(kRequests);
   const std::thread::id fragment_thread = get_handler_thread(kFragments);
-  EXPECT_NE(get_handler_thread(kRequests), fragment_thread);
+  EXPECT_NE(request_thread, fragment_thread);
   EXPECT_NE(get_handler_thread(TrafficClass::kData), fragment_thread);
   disk.stop();
+}
+
+// The client connects through a listening socket whose backlog the test serves.
+class LateHandshakeTest : public SharedSocketTest {
+ protected:
+  ConnectionId connect_through_backlog(TrafficClass traffic_class) {
+    return client.connect_to(make_endpoint_address(backlog_address, 0), Role::kServer,
+                             traffic_class);
+  }
+
+  void start_next_handshake() {
+    pollfd descriptor{.fd = backlog.get(), .events = POLLIN};
+    ASSERT_EQ(poll(&descriptor, 1, /*timeout=*/60'000), 1);
+    rpc::Endpoint peer;
+    loop.post_task([this, socket = rpc::accept_socket(backlog.get(), peer).value()]() mutable {
+      rpc::forward_socket(loop, std::move(socket), address);
+    });
+  }
+
+  std::string backlog_address = client.reserve_address();
+  FileDescriptor backlog = rpc::open_listening_socket(backlog_address).value();
+  rpc::AsioLoop loop{"test-forward"};
+};
+
+INSTANTIATE_TEST_SUITE_P(DiskCounts, LateHandshakeTest, testing::Values(1, 8));
+
+TEST_P(LateHandshakeTest, RequestsUseTheSocketForFragmentsUntilTheirOwnIsEstablished) {
+  const ConnectionId fragments = connect_through_backlog(kFragments);
+  start_next_handshake();
+  expect_round_trip(fragments, 0);
+  const std::string fragment_socket = accept_connection(0);
+
+  connect_through_backlog(kRequests);
+  ASSERT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
+  expect_round_trip(connect_through_backlog(kRequests), 0);
+  EXPECT_EQ(accept_connection(0), fragment_socket);
+
+  start_next_handshake();
+  ASSERT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
+  expect_round_trip(connect_through_backlog(kRequests), 0);
+  EXPECT_NE(accept_connection(0), fragment_socket);
+  expect_round_trip(fragments, 0);
+  EXPECT_TRUE(client.close_reasons.empty());
+}
+
+TEST_P(LateHandshakeTest, RequestsWaitIfTheSocketForFragmentsIsLateToo) {
+  connect_through_backlog(kRequests);
+  connect_through_backlog(kFragments);
+  BlockingQueue<bool> timeouts;
+  client.transport->run_exclusive([&] {
+    client.transport->schedule(std::chrono::milliseconds(300), [&] { timeouts.push_value(true); });
+  });
+  timeouts.pop_value();
+  EXPECT_TRUE(client.close_reasons.empty());
 }
 
 class HungDiskTest : public SharedSocketTest {};
