@@ -47,6 +47,10 @@ seamfs_add_rule_test(M11.links scenario_test HardLinkTest.OwnRemovalRevokesTheLe
 seamfs_add_rule_test(M9.open scenario_test ProtectionTest.EmptyFileIsPurgedUnlessItIsOpen)
 seamfs_add_rule_test(M9.collected scenario_test TrashCollectionTest.OverwritesPurgeNothing)
 seamfs_add_rule_test(M9.reclaiming scenario_test TrashCollectionTest.OverwritesPurgeNothing)
+seamfs_add_rule_test(P10.limit scenario_test
+                     SlowTargetTest.StallsOfManyServersDemoteTwoAndASlowServerIsDemotedToo)
+seamfs_add_rule_test(P10.settling scenario_test
+                     SlowTargetTest.SuccessorThatIsLateAfterItsTakeoverKeepsItsGroups)
 seamfs_add_rule_test(R7.accepted scenario_test
                      DiskLossTest.DiskThatReturnsAfterAcceptedLossRestoresItsWrites)
 seamfs_add_rule_test(R8.salvage scenario_test

@@ -113,6 +113,10 @@ class SlowTargetTest : public testing::Test {
   [[nodiscard]] const wire::Target& get_victim() const {
     return cluster->get_map().targets.at(kVictim);
   }
+  [[nodiscard]] int64_t count_demoted_targets() const {
+    return std::ranges::count_if(cluster->get_map().targets,
+                                 [](const auto& entry) { return entry.second.is_slow(); });
+  }
   [[nodiscard]] int64_t count_victim_groups() const {
     return std::ranges::count_if(cluster->get_map().groups, [](const auto& entry) {
       return is_holder(entry.second, kVictim);

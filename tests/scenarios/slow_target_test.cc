@@ -234,6 +234,106 @@ TEST_F(SlowTargetTest, NoisyFleetNeedsNoResyncAndStaysAvailable) {
   EXPECT_FALSE(was_degraded);
 }
 
+// Machines on shared hosts, each of which lacks CPU time now and then.
+class NoisyHostsTest : public SlowTargetTest {
+ protected:
+  static constexpr size_t kFleetSize = 32;
+
+  void SetUp() override {
+    start_cluster(kFleetSize);
+    for (size_t index = 0; index < kFleetSize; ++index) {
+      if (index != kVictim) schedule_pause(index, 0s);
+    }
+    cluster->add_message_observer([this](const MessageView& /*message*/) {
+      const ClusterMap& map = cluster->get_map();
+      if (std::exchange(counted_revision, map.revision) == map.revision) return;
+      max_demoted_count = std::max(max_demoted_count, count_demoted_targets());
+      for (const auto& [id, group] : map.groups) {
+        TargetId& primary = primaries.try_emplace(id, group.primary()).first->second;
+        handover_count += std::exchange(primary, group.primary()) != group.primary();
+      }
+    });
+  }
+
+  // A server pauses for up to 10 ms, and up to 150 ms in periods of 1 to 4 s.
+  void schedule_pause(size_t server, Duration noise_end_time) {
+    Random& random = cluster->get_random();
+    const Duration now = cluster->get_time();
+    if (now >= noise_end_time && random.draw_boolean(0.008)) {
+      noise_end_time = now + random.draw_duration(1s, 4s);
+    }
+    const Duration pause = random.draw_duration(0s, now < noise_end_time ? 150ms : 10ms);
+    cluster->get_server_node(server).pause();
+    cluster->schedule(pause, [=, this] { cluster->get_server_node(server).resume(); });
+    cluster->schedule(pause + random.draw_duration(1ms, now < noise_end_time ? 40ms : 200ms),
+                      [=, this] { schedule_pause(server, noise_end_time); });
+  }
+
+  Revision counted_revision = 0;
+  int64_t max_demoted_count = 0;
+  int handover_count = 0;
+  std::map<GroupId, TargetId> primaries;
+};
+
+TEST_F(NoisyHostsTest, FewServersAreDemotedAndASlowOneStillIs) {
+  start_survey(kStripeBatchBytes, 0.02);
+  const Measurement noisy = run_survey(25s);
+  fmt::print("max_demoted_count={} handover_count={} p99_ms={} max_ms={}\n", max_demoted_count,
+             handover_count, noisy.p99_latency / 1ms, noisy.max_latency / 1ms);
+  EXPECT_LE(max_demoted_count, kFleetSize / 8);
+  ASSERT_FALSE(get_victim().is_slow());
+
+  throttle_cpu(3ms, 300ms);
+  EXPECT_LT(run_survey(5s).max_latency / 1ms, 2000);
+  EXPECT_EQ(count_victim_primaries(), 0);
+}
+
+TEST_F(NoisyHostsTest, IdleClusterDemotesNobody) {
+  cluster->run_for(30s);
+  EXPECT_EQ(max_demoted_count, 0);
+}
+
+TEST_F(SlowTargetTest, StallsOfManyServersDemoteTwoAndASlowServerIsDemotedToo) {
+  start_cluster();
+  start_survey(kStripeBatchBytes, 0.05);
+  run_survey(3s);
+  for (const size_t server : {2, 4, 6}) {
+    cluster->get_server_node(server).pause();
+    run_survey(700ms);
+    cluster->get_server_node(server).resume();
+    run_survey(1500ms);
+  }
+  EXPECT_EQ(count_demoted_targets(), 2);
+
+  throttle_cpu(3ms, 300ms);
+  EXPECT_LT(run_survey(4s).max_latency / 1ms, 2000);
+  EXPECT_EQ(count_victim_primaries(), 0);
+}
+
+TEST_F(SlowTargetTest, SuccessorThatIsLateAfterItsTakeoverKeepsItsGroups) {
+  start_cluster();
+  start_survey(kStripeBatchBytes, 0.1);
+  run_survey(3s);
+  const auto& groups = cluster->get_map().groups;
+  const GroupId group = std::ranges::find(groups, kVictim, [](const auto& entry) {
+                          return entry.second.primary();
+                        })->first;
+  cluster->get_server_node(kVictim).pause();
+  run_survey(700ms);
+  cluster->get_server_node(kVictim).resume();
+  const TargetId successor = cluster->get_map().groups.at(group).primary();
+  ASSERT_NE(successor, kVictim);
+  // As when it serves the handshakes and reports of thousands of clients.
+  for (int round = 0; round < 24; ++round) {
+    cluster->get_server_node(successor).pause();
+    run_survey(130ms);
+    cluster->get_server_node(successor).resume();
+    run_survey(10ms);
+  }
+  run_survey(12s);
+  EXPECT_EQ(count_demoted_targets(), 1);
+}
+
 TEST_F(SlowTargetTest, SlowLinkDemotesAllDisksOfItsServerUntilItIsHealthy) {
   start_cluster(5, 2);
   start_survey(kStripeBatchBytes, 0.6);

@@ -35,8 +35,10 @@ class SharedSocketTest : public CertificateFixture, public testing::WithParamInt
 
   // Returns the client's HOST:PORT, which identifies the socket of the disk's next connection.
   std::string accept_connection(size_t disk_index) {
-    TestNode& disk = disks[disk_index];
-    const ConnectionId id = disk.accepted.pop_value();
+    return get_peer_address(disks[disk_index], disks[disk_index].accepted.pop_value());
+  }
+
+  static std::string get_peer_address(TestNode& disk, ConnectionId id) {
     std::string peer_address;
     disk.transport->run_exclusive([&] { peer_address = disk.transport->find_peer(id)->address; });
     return peer_address;
@@ -246,6 +248,12 @@ class LateHandshakeTest : public SharedSocketTest {
     });
   }
 
+  // Returns the client's HOST:PORT, as the first disk sees it in a message on `id`.
+  std::string identify_socket(ConnectionId id) {
+    client.send_message(id, make_header(1));
+    return get_peer_address(disks[0], disks[0].messages.pop_value().connection);
+  }
+
   std::string backlog_address = client.reserve_address();
   FileDescriptor backlog = rpc::open_listening_socket(backlog_address).value();
   rpc::AsioLoop loop{"test-forward"};
@@ -257,17 +265,15 @@ TEST_P(LateHandshakeTest, RequestsUseTheSocketForFragmentsUntilTheirOwnIsEstabli
   const ConnectionId fragments = connect_through_backlog(kFragments);
   start_next_handshake();
   expect_round_trip(fragments, 0);
-  const std::string fragment_socket = accept_connection(0);
+  const std::string fragment_socket = identify_socket(fragments);
 
   connect_through_backlog(kRequests);
   ASSERT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
-  expect_round_trip(connect_through_backlog(kRequests), 0);
-  EXPECT_EQ(accept_connection(0), fragment_socket);
+  EXPECT_EQ(identify_socket(connect_through_backlog(kRequests)), fragment_socket);
 
   start_next_handshake();
   ASSERT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
-  expect_round_trip(connect_through_backlog(kRequests), 0);
-  EXPECT_NE(accept_connection(0), fragment_socket);
+  EXPECT_NE(identify_socket(connect_through_backlog(kRequests)), fragment_socket);
   expect_round_trip(fragments, 0);
   EXPECT_TRUE(client.close_reasons.empty());
 }

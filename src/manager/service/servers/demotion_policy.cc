@@ -25,9 +25,16 @@ constexpr Duration kMaxLagGap = 2s;
 constexpr Duration kRelapseWindow = 30s;
 // At most one host in this many counts as failed, so that the rest can carry the load.
 constexpr size_t kHostsPerFailedHost = 4;
+constexpr size_t kServersPerDemotedServer = 8;
+constexpr size_t kMinDemotionLimit = 2;
+// A demotion moves load and every client's connections to the successors. Their delays in this time
+// may be its result, and another demotion would only pass them on.
+constexpr Duration kSettlingTime = 10s;
 constexpr size_t kMaxNamedTargetCount = 3;
 
-bool are_most_servers_usable_without(const ClusterMap& map, ServerId server) {
+// A delay that many servers have is the noise of the fleet, which their successors would have too.
+// Only a target that `is_urgent` is demoted beyond that, while most servers remain.
+bool is_within_limit(const ClusterMap& map, ServerId server, bool is_urgent) {
   std::set<ServerId> servers;
   std::set<ServerId> slow_servers{server};
   for (const auto& [id, target] : map.targets) {
@@ -35,7 +42,9 @@ bool are_most_servers_usable_without(const ClusterMap& map, ServerId server) {
     servers.insert(target.server());
     if (target.is_slow()) slow_servers.insert(target.server());
   }
-  return 2 * slow_servers.size() < servers.size();
+  const size_t limit = std::max(servers.size() / kServersPerDemotedServer, kMinDemotionLimit);
+  return 2 * slow_servers.size() < servers.size() &&
+         (is_urgent || slow_servers.size() <= limit || !SEAMFS_RULE("P10.limit"));
 }
 
 // That can cost replicas, so the groups must have recovered from the previous such host.
@@ -89,8 +98,7 @@ void DemotionPolicy::demote_slow_targets(TimePoint now) {
     verdict.slowness.set_is_severe(!counts_as_failed(target) &&
                                    needs_replacement(id, verdict, now) &&
                                    may_count_as_failed(map_, target.host()));
-    if (!target.is_slow() && !verdict.slowness.is_severe() &&
-        !are_most_servers_usable_without(map_, target.server())) {
+    if (!target.is_slow() && !verdict.slowness.is_severe() && !may_demote(target, verdict, now)) {
       continue;
     }
     // The disks of a server share its link and its CPU.
@@ -105,6 +113,14 @@ void DemotionPolicy::demote_slow_targets(TimePoint now) {
       }
     }
   }
+}
+
+bool DemotionPolicy::may_demote(const wire::Target& target, const SlownessDetector::Verdict& verdict,
+                                TimePoint now) const {
+  const bool is_urgent = verdict.is_unfit_for_commits || verdict.is_far_behind;
+  const bool is_settling = now < last_demotion_time_ + kSettlingTime && SEAMFS_RULE("P10.settling");
+  return (is_urgent || verdict.is_stalled || !is_settling) &&
+         is_within_limit(map_, target.server(), is_urgent);
 }
 
 // The detector's averages keep the delays of a repair for some seconds after its end.
@@ -164,7 +180,10 @@ void DemotionPolicy::demote_target(TargetId id, const SlownessDetector::Verdict&
     history.repetition_count =
         is_repeated ? std::min(history.repetition_count + 1, kMaxRepetitionCount) : 0;
   }
-  if (!target.is_slow()) statistics_.set_demotions_total(statistics_.demotions_total() + 1);
+  if (!target.is_slow()) {
+    statistics_.set_demotions_total(statistics_.demotions_total() + 1);
+    last_demotion_time_ = now;
+  }
   spdlog::log(needs_cause ? spdlog::level::warn : spdlog::level::info,
               "disk {} of server {} is demoted: resource={} counts_as_failed={} delay_us={} "
               "peer_delay_us={} repetition_count={}",

@@ -45,6 +45,8 @@ class DemotionPolicy {
     std::optional<uint64_t> stalled_incarnation;
   };
 
+  [[nodiscard]] bool may_demote(const wire::Target& target, const SlownessDetector::Verdict& verdict,
+                                TimePoint now) const;
   // Returns true if the measured delays may result from a repair of stripes.
   bool track_repair(TimePoint now);
   [[nodiscard]] bool needs_replacement(TargetId id, const SlownessDetector::Verdict& verdict,
@@ -58,6 +60,7 @@ class DemotionPolicy {
   DelayTable delays_;
   SlownessDetector detector_;
   std::map<TargetId, History> histories_;
+  TimePoint last_demotion_time_ = TimePoint::min();
   std::optional<TimePoint> repair_start_time_;
   TimePoint repair_effect_end_time_ = TimePoint::min();
 };

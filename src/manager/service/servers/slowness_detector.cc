@@ -42,9 +42,14 @@ constexpr Duration kFarBehindDelay = 1s;
 constexpr Duration kDelayAveragingTime = 3s;
 constexpr Duration kLongDelayAveragingTime = 15s;
 constexpr Duration kMinLaggingDelay = 10ms;
-// With this average delay and less than this share of its peak rate, an outlier is demoted.
+// With this average delay and less than this share of its peak rate, an outlier lags.
 constexpr Duration kMinDemotedLag = 30ms;
 constexpr double kLaggingRateShare = 0.9;
+// It is demoted after lagging for this long. The two handovers of a demotion cost more than a
+// shorter lag does.
+constexpr Duration kLagDetectionTime = 5s;
+// A target that writes fewer bytes per second has no load, and so has lost no throughput.
+constexpr double kMinLoadedRate = 32 * kKiB;
 constexpr size_t kMinServerCount = 3;
 
 // Returns the upper one for an even count, so that half of the servers are never outliers.
@@ -119,8 +124,9 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
   if (!is_outlier)
     target.peak_write_rate = std::max(target.peak_write_rate, own.average_write_rate);
   // Writers keep the queue of a slow target short.
+  const bool has_load = own.average_write_rate >= kMinLoadedRate;
   const bool is_throttled =
-      (find_cause(own) == Slowness::DISK || own.delay > kNoiseDelayRatio * median_.delay) &&
+      has_load && (find_cause(own) == Slowness::DISK || own.delay > kNoiseDelayRatio * median_.delay) &&
       own.write_rate < kThrottledRateShare * target.peak_write_rate;
   const bool is_noise = (std::max(own.delay, own.group_delay) < kNoiseDelay && !is_throttled) ||
                         (median_.pause > kToleratedDelay &&
@@ -151,12 +157,15 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
   const bool is_sustained = is_late && target.score == kDetectionTime;
   const bool is_stalled = stall_time >= kSlowStallTime;
   // Writers keep the queue of a slow link short, so that it is never late for long.
+  const Duration max_ordinary_delay =
+      std::max(kMinDemotedLag, kOutlierDelayRatio * median_average_delay_);
+  target.lag_score = advance_score(target.lag_score, has_load && target.average_delay > max_ordinary_delay,
+                                   elapsed, kLagDetectionTime);
   const bool is_lagging =
+      target.lag_score == kLagDetectionTime && own.delay > max_ordinary_delay &&
       own.delay < kNoiseDelay && target.score < kSlowStallTime &&
       2 * own.disk_speed >= median_.disk_speed && median_average_delay_ > 0s &&
       median_.pause <= kToleratedDelay &&
-      std::min(own.delay, target.average_delay) >
-          std::max(kMinDemotedLag, kOutlierDelayRatio * median_average_delay_) &&
       own.average_write_rate < kLaggingRateShare * target.peak_write_rate;
   if (!is_sustained && !is_stalled && !is_lagging) return std::nullopt;
   Slowness slowness = make_slowness(own.delay, median_.delay);

@@ -35,6 +35,7 @@ class SlownessDetector {
   struct Target {
     Duration score{};         // The time for which it was late, less a share of the time since.
     Duration commit_score{};  // The same for the time in which groups have waited for it too.
+    Duration lag_score{};     // The same for the time in which it has lagged.
     std::array<Duration, wire::Slowness::Resource_ARRAYSIZE> delay_sums{};  // By cause.
     std::optional<TimePoint> stall_start;
     double peak_write_rate = 0;  // That it has recently sustained with an ordinary delay.
