@@ -1,0 +1,3 @@
+# The slowest requests
+
+## Demotion
