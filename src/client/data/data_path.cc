@@ -13,7 +13,7 @@ DataPath::DataPath(Runtime& runtime, Network& network, SessionView& session,
                    const ClientOptions& options, ClientStatistics& statistics)
     : session_(session),
       router_(runtime, network, session, *this),
-      flusher_(runtime, router_, session),
+      flusher_(runtime, router_, session, options.cache_bytes),
       budget_(runtime, options.cache_bytes, [this] { flusher_.flush_all(); }),
       gate_(runtime, router_, [this] { handle_renewal(); }),
       context_{
@@ -106,6 +106,7 @@ void DataPath::close_unused_files() {
     router_.get_links().send_lazy_requests(TimePoint::max());
     const FileLayout layout = entry->file->get_layout();
     files_.erase(inode);
+    flusher_.close_file(inode);
     if (!locks_.has_locks(inode) || !locked_files_.try_emplace(inode, layout).second) {
       router_.get_links().release_file_groups(layout.list_all_groups());
     }
@@ -237,10 +238,12 @@ void DataPath::handle_callback(const wire::DataResponse& response) {
     } else if (callback.skips_refused_bytes()) {
       flusher_.get_space_waiter().wait_while_space_remains(
           inode,
-          [&](Task task) { flusher_.flush_for_reader(inode, range, group, std::move(task)); },
+          [&](Task task) {
+            flusher_.flush_for_reader(inode, range, group, /*is_poll=*/false, std::move(task));
+          },
           [complete = std::move(complete)](const Status& /*status*/) mutable { complete(); });
     } else {
-      flusher_.flush_for_reader(inode, range, group, std::move(complete));
+      flusher_.flush_for_reader(inode, range, group, callback.is_for_poll(), std::move(complete));
     }
   }
   if (running_callbacks_.contains(key)) send_callback_reply(key, inode, false);

@@ -9,10 +9,12 @@ constexpr size_t kMaxRecentReadCount = 4096;
 
 }  // namespace
 
-void FileReader::read(ByteRange range, Callback<ReadResult> callback) {
+void FileReader::read(ByteRange range, bool may_poll, Callback<ReadResult> callback) {
+  const bool is_poll = may_poll && polls_.is_poll(context_.runtime.get_time(), range);
   auto read = std::make_shared<Read>(Read{.range = range,
                                           .callback = std::move(callback),
-                                          .is_cacheable = record_read(range),
+                                          .is_poll = is_poll,
+                                          .is_cacheable = !is_poll && record_read(range),
                                           .missing = RangeSet(range),
                                           .size = last_size_,
                                           .is_size_inherited = last_size_.has_value()});
@@ -88,6 +90,9 @@ void FileReader::start_round(const ReadPointer& read, const ExtentList& prefetch
 
 // Sends one request per chunk, because a server reads a chunk atomically.
 void FileReader::send_requests(const ReadPointer& read) {
+  // A poll that has found some bytes may have waited for a batch, and must not wait for the next.
+  const auto mode = read->is_poll && read->extents.empty() ? wire::ReadRequest::POLL
+                                                           : wire::ReadRequest::COHERENT;
   for_each_piece(read->missing.get_bounds(), [&](ByteRange piece) {
     const std::vector<ByteRange> gaps = read->missing.list_ranges(piece);
     if (gaps.empty()) return;
@@ -99,8 +104,7 @@ void FileReader::send_requests(const ReadPointer& read) {
     if (read->is_cacheable) {
       read_cache_.fetch(piece, std::move(callback));
     } else {
-      context_.router.submit(scope_, make_read_request(layout_, piece, wire::ReadRequest::COHERENT),
-                             std::move(callback));
+      context_.router.submit(scope_, make_read_request(layout_, piece, mode), std::move(callback));
     }
   });
   read->unanswered_count = read->request_count;
@@ -194,6 +198,7 @@ void FileReader::finish_read(Read& read, uint64_t end) {
     extents.back().data = extents.back().data.slice(0, end - extents.back().offset);
   }
   check_extent_order(layout_.inode, {read.range.begin, end}, extents);
+  polls_.record_read(context_.runtime.get_time(), read.range, !extents.empty());
   context_.statistics.read_bytes += end - read.range.begin;
   read.callback(ReadResult{end - read.range.begin, std::move(extents)});
 }

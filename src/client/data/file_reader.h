@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/data/cache/read_cache.h"
+#include "client/data/poll_detector.h"
 #include "client/data/prefetch/read_ahead.h"
 #include "client/data/size_queries.h"
 
@@ -18,8 +19,8 @@ class FileReader {
         sizes_(sizes),
         read_ahead_(context, read_cache.get_prefetched()) {}
 
-  // As DataClient::read().
-  void read(ByteRange range, Callback<ReadResult> callback);
+  // As DataClient::read(). Without `may_poll`, it never waits for another node's extended batch.
+  void read(ByteRange range, bool may_poll, Callback<ReadResult> callback);
   // Begins any read of `range`. As PrefetchCache::read_range(), and continues the read-ahead.
   void read_prefetched(ByteRange range, PrefetchCache::ExtentHandler handler);
   void drop_prefetched(ByteRange range) { read_cache_.get_prefetched().drop_range(range); }
@@ -34,6 +35,7 @@ class FileReader {
   struct Read {
     ByteRange range;
     Callback<ReadResult> callback;
+    bool is_poll = false;
     bool is_cacheable = false;
     RangeSet missing;
     ExtentList extents;
@@ -66,6 +68,7 @@ class FileReader {
   CallbackScope scope_;
   ReadAhead read_ahead_;
   RangeSet recent_reads_;
+  PollDetector polls_;
   std::optional<SizeSample> last_size_;
 };
 

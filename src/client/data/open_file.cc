@@ -46,8 +46,9 @@ void OpenFile::read(ByteRange range, Callback<ReadResult> callback) {
   }
   bands_.observe_read(range);
   if (auto result = holes_.try_read(range)) return callback(*std::move(result));
-  if (!holes_.is_writing()) return reader_.read(range, std::move(callback));
-  reader_.read(range,
+  if (!holes_.is_writing()) return reader_.read(range, /*may_poll=*/true, std::move(callback));
+  // A writer that reads the blocks around its records would stall behind its neighbors' batches.
+  reader_.read(range, /*may_poll=*/false,
                [this, range, callback = std::move(callback)](Result<ReadResult> result) mutable {
                  if (result) holes_.observe_read(range, *result);
                  callback(std::move(result));

@@ -3,6 +3,12 @@
 #include "shared/common/test_hooks.h"
 
 namespace seamfs::server {
+namespace {
+
+// A poll that was queued for longer may have waited for one batch, and must not wait for the next.
+constexpr Duration kMaxPollQueueTime = std::chrono::milliseconds(100);
+
+}  // namespace
 
 void FlushRounds::request_flush(SessionId holder, InodeId inode, ByteRange range, Task on_flushed) {
   const Key key{holder, inode};
@@ -11,6 +17,7 @@ void FlushRounds::request_flush(SessionId holder, InodeId inode, ByteRange range
   next.range = next.waiters.empty() ? range
                                     : ByteRange{std::min(next.range.begin, range.begin),
                                                 std::max(next.range.end, range.end)};
+  if (next.waiters.empty()) next.request_time = group_.server.runtime.get_time();
   next.waiters.push_back(std::move(on_flushed));
   if (is_idle) {
     start_round(key, std::exchange(next, {}));
@@ -24,7 +31,9 @@ void FlushRounds::start_round(Key key, Round round) {
   counters.set_callbacks_total(counters.callbacks_total() + 1);
   wire::Callback callback;
   callback.set_kind(wire::Callback::FLUSH);
-  callback.set_skips_refused_bytes(skips_refused_bytes_ && SEAMFS_RULE("L16.refused"));
+  callback.set_skips_refused_bytes(purpose_ == Purpose::kSize && SEAMFS_RULE("L16.refused"));
+  const Duration queue_time = group_.server.runtime.get_time() - round.request_time;
+  callback.set_is_for_poll(purpose_ == Purpose::kPoll && queue_time <= kMaxPollQueueTime);
   encode_range(round.range, callback.mutable_range());
   callbacks_.send(key.first, key.second, std::move(callback),
                   [this, key, waiters = std::move(round.waiters)]() mutable {

@@ -12,9 +12,11 @@ namespace seamfs::server {
 // callback that was sent before a read arrived can miss a write that preceded the read.
 class FlushRounds {
  public:
-  // `skips_refused_bytes` is as in wire::Callback.
-  FlushRounds(GroupContext& group, CallbackTracker& callbacks, bool skips_refused_bytes = false)
-      : group_(group), callbacks_(callbacks), skips_refused_bytes_(skips_refused_bytes) {}
+  // What waits for the callbacks. wire::Callback has a flag for each of the last two.
+  enum class Purpose { kRead, kSize, kPoll };
+
+  FlushRounds(GroupContext& group, CallbackTracker& callbacks, Purpose purpose)
+      : group_(group), callbacks_(callbacks), purpose_(purpose) {}
 
   // `on_flushed` runs once all that `holder` has written to `range` so far is committed, or the
   // holder has ended or is out of contact, or the file is deleted. It never runs from within this
@@ -26,6 +28,7 @@ class FlushRounds {
   struct Round {
     ByteRange range;
     std::vector<Task> waiters;
+    TimePoint request_time;  // Of the first waiter.
   };
 
   void start_round(Key key, Round round);
@@ -33,7 +36,7 @@ class FlushRounds {
 
   GroupContext& group_;
   CallbackTracker& callbacks_;
-  const bool skips_refused_bytes_;
+  const Purpose purpose_;
   std::map<Key, Round> next_rounds_;  // Has an entry for each round in progress.
 };
 

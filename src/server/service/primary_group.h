@@ -76,7 +76,7 @@ class PrimaryGroup final : public GroupContext {
   SpaceService space_{*this};
   FlushCombiner combiner_{*this, references_, std::bind_front(&PrimaryGroup::resume_flush, this)};
   BandService bands_{*this, std::bind_front(&PrimaryGroup::handle_request, this)};
-  FlushRounds size_flush_rounds_{*this, callbacks_, /*skips_refused_bytes=*/true};
+  FlushRounds size_flush_rounds_{*this, callbacks_, FlushRounds::Purpose::kSize};
   std::optional<TimePoint> service_start_time_;  // No earlier primary has served since (R3).
   std::deque<Request> queue_;  // Requests that arrived while can_serve() was false.
   bool is_advance_scheduled_ = false;

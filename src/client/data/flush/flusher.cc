@@ -44,10 +44,21 @@ auto select_chunks(auto& chunks, InodeId inode, ByteRange range) {
                                chunks.upper_bound({inode, get_chunk_index(range.end - 1)}));
 }
 
+void for_each_inode(const auto& chunks, const auto& visit) {
+  for (auto entry = chunks.begin(); entry != chunks.end();) {
+    const InodeId inode = entry->first.first;
+    visit(inode);
+    entry = chunks.upper_bound({inode, UINT64_MAX});
+  }
+}
+
 }  // namespace
 
 void Flusher::add_write(FlushSource& source, ByteRange range) {
   const FileLayout& layout = source.get_layout();
+  File& file = files_.try_emplace(layout.inode, runtime_).first->second;
+  file.extender.record_write(runtime_.get_time(), range.size());
+  const bool is_extended = file.extender.is_extended();
   bool has_full_chunk = false;
   for_each_piece(range, [&](ByteRange piece) {
     Chunk& chunk = chunks_[{layout.inode, get_chunk_index(piece.begin)}];
@@ -56,10 +67,20 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
     if (!chunk.dirty) chunk.dirty = Batch{piece};
     ByteRange& bounds = chunk.dirty->bounds;
     bounds = {std::min(bounds.begin, piece.begin), std::max(bounds.end, piece.end)};
-    chunk.written_bytes += piece.size();
+    if (!is_extended) chunk.written_bytes += piece.size();
     has_full_chunk |= chunk.written_bytes >= kChunkBatchBytes;
   });
   // A flush takes all that the cache has of a chunk, so every piece must be recorded first.
+  if (is_extended) {
+    extended_bytes_ += range.size();
+    if (file.extender.get_batch_bytes() >= kStripeBatchBytes ||
+        extended_bytes_ > max_extended_bytes_) {
+      flush_file(layout.inode);
+    } else if (file.extender.get_due_time() < file.timer_deadline) {
+      start_extension_timer(layout.inode, file);
+    }
+    return;
+  }
   if (unqueued_bytes_ == 0) {
     batch_period_count_ = 0;
     if (std::exchange(is_reader_waiting_, false)) reader_backoff_ /= 2;
@@ -67,7 +88,7 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
   unqueued_bytes_ += range.size();
   const bool has_stripes = sender_.get_min_stripe_bytes().has_value();
   if (unqueued_bytes_ >= (has_stripes ? kStripeBatchBytes : kTotalBatchBytes)) {
-    flush_all();
+    flush_files(/*may_extend=*/false);
   } else if (has_full_chunk && !has_stripes) {
     for_each_piece(range, [&](ByteRange piece) {
       auto& [key, chunk] = *chunks_.find({layout.inode, get_chunk_index(piece.begin)});
@@ -97,8 +118,12 @@ void Flusher::release_file(InodeId inode) {
   for (Task& task : held.mapped()) task();
 }
 
+void Flusher::close_file(InodeId inode) {
+  if (auto entry = files_.extract(inode)) finish_file_batch(entry.mapped());
+}
+
 void Flusher::flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group,
-                                 Task task, bool is_lazy) {
+                                 Task task, Urgency urgency) {
   const auto barrier = std::make_shared<Barrier>(Barrier{0, std::move(task), range});
   const auto attach_barrier = [&](Batch& batch) {
     if (!batch.bounds.overlaps(range)) return false;
@@ -113,8 +138,8 @@ void Flusher::flush_leased_range(InodeId inode, ByteRange range, std::optional<G
     if (group && chunk.group != *group) continue;
     for (Batch& batch : chunk.in_flight) attach_barrier(batch);
     if (!chunk.dirty || !attach_barrier(*chunk.dirty)) continue;
-    if (is_lazy && !chunk.is_queued) {
-      is_reader_waiting_ = true;
+    if (urgency != Urgency::kNow && !chunk.is_queued) {
+      if (urgency == Urgency::kRead) is_reader_waiting_ = files_.at(inode).is_reader_waiting = true;
       continue;
     }
     // Another node waits for a callback, so its chunks overtake this client's own backlog.
@@ -127,19 +152,35 @@ void Flusher::flush_leased_range(InodeId inode, ByteRange range, std::optional<G
   if (barrier->remaining_count == 0) barrier->task();
 }
 
-void Flusher::flush_for_reader(InodeId inode, ByteRange range, GroupId group, Task task) {
-  const bool is_lazy = active_period_count_ >= kSteadyPeriodCount && is_batch_growing() &&
-                       runtime_.get_time() >= reader_backoff_end_ && SEAMFS_RULE("C5.reader");
-  flush_leased_range(inode, range, group, std::move(task), is_lazy);
+void Flusher::flush_for_reader(InodeId inode, ByteRange range, GroupId group, bool is_poll,
+                               Task task) {
+  const auto file = files_.find(inode);
+  if (file == files_.end()) return task();
+  const bool is_extended = file->second.extender.is_extended();
+  Urgency urgency = Urgency::kNow;
+  if (is_poll && (is_extended || can_extend_batch(file->second)) && SEAMFS_RULE("C5.poll")) {
+    urgency = Urgency::kPoll;
+  } else if (!is_extended && active_period_count_ >= kSteadyPeriodCount && is_batch_growing() &&
+             runtime_.get_time() >= reader_backoff_end_ && SEAMFS_RULE("C5.reader")) {
+    urgency = Urgency::kRead;
+  }
+  flush_leased_range(inode, range, group, std::move(task), urgency);
 }
 
 void Flusher::sync_range(InodeId inode, ByteRange range, Callback<void> callback) {
-  space_.wait_while_space_remains(
-      inode, [&](Task task) { flush_range(inode, range, std::nullopt, std::move(task)); },
-      std::move(callback));
+  const auto start = [&](Task task) {
+    flush_range(inode, range, std::nullopt, [this, inode, task = std::move(task)]() mutable {
+      if (const auto file = files_.find(inode); file != files_.end()) {
+        file->second.extender.record_sync(runtime_.get_time());
+      }
+      task();
+    });
+  };
+  space_.wait_while_space_remains(inode, start, std::move(callback));
 }
 
 void Flusher::flush_file(InodeId inode) {
+  finish_file_batch(files_.at(inode));
   for (auto entry = chunks_.lower_bound({inode, 0});
        entry != chunks_.end() && entry->first.first == inode; ++entry) {
     if (entry->second.dirty) flush_chunk(entry->first, entry->second);
@@ -159,9 +200,54 @@ void Flusher::flush_all_files(Task task) {
 }
 
 void Flusher::flush_all() {
-  for (auto& [key, chunk] : chunks_) {
-    if (chunk.dirty) flush_chunk(key, chunk);
+  for_each_inode(chunks_, [this](InodeId inode) { flush_file(inode); });
+}
+
+// Leaves out the batches that are extended.
+void Flusher::flush_files(bool may_extend) {
+  for_each_inode(chunks_, [&](InodeId inode) {
+    File& file = files_.at(inode);
+    if (file.extender.is_extended()) return;
+    if (may_extend && can_extend_batch(file)) return extend_batch(inode, file);
+    flush_file(inode);
+  });
+}
+
+void Flusher::finish_file_batch(File& file) {
+  if (file.extender.is_extended()) extended_bytes_ -= file.extender.get_batch_bytes();
+  file.extender.finish_batch();
+  file.timer.cancel();
+  file.is_reader_waiting = false;
+}
+
+bool Flusher::can_extend_batch(const File& file) const {
+  const auto min_bytes = sender_.get_min_stripe_bytes();
+  return min_bytes && !file.is_reader_waiting &&
+         extended_bytes_ + file.extender.get_batch_bytes() <= max_extended_bytes_ &&
+         file.extender.can_extend(runtime_.get_time(), *min_bytes) && SEAMFS_RULE("C5.extension");
+}
+
+void Flusher::extend_batch(InodeId inode, File& file) {
+  SEAMFS_COVER("client.batch_extended");
+  file.extender.extend_batch();
+  extended_bytes_ += file.extender.get_batch_bytes();
+  for (auto& [key, chunk] : select_chunks(chunks_, inode, kWholeFile)) {
+    unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
   }
+  start_extension_timer(inode, file);
+}
+
+// A write that postpones the due time leaves the timer alone, and so needs no system call.
+void Flusher::start_extension_timer(InodeId inode, File& file) {
+  file.timer_deadline = file.extender.get_due_time();
+  const Duration delay = std::max(file.timer_deadline - runtime_.get_time(), Duration{});
+  file.timer.start(delay, [this, inode, &file] {
+    if (file.extender.get_due_time() > file.timer_deadline) {
+      return start_extension_timer(inode, file);
+    }
+    if (SEAMFS_RULE("C5.backoff")) file.extender.record_timeout();
+    flush_file(inode);
+  });
 }
 
 void Flusher::drop_refused_bytes(InodeId inode, uint64_t offset, GroupId group) {
@@ -266,7 +352,8 @@ void Flusher::start_timer(Duration delay) {
 }
 
 void Flusher::handle_timer() {
-  // While the application waits for a slow fsync, the timer pauses until finish_batch().
+  // While the application waits for a slow fsync, the timer pauses until finish_batch(). So it does
+  // beside an extended batch.
   const bool is_waiting = unqueued_bytes_ == 0 && !chunks_.empty();
   if (idle_period_count_ == 0) {
     active_period_count_ = std::min(active_period_count_ + 1, kSteadyPeriodCount);
@@ -281,7 +368,7 @@ void Flusher::handle_timer() {
       batch_period_count_ + 1 < kMaxStripePeriodCount) {
     ++batch_period_count_;
   } else {
-    flush_all();
+    flush_files(/*may_extend=*/true);
   }
   if (++idle_period_count_ <= kMaxIdlePeriodCount && !is_waiting) start_timer(kPeriod);
 }

@@ -6,6 +6,7 @@
 #include <memory_resource>
 #include <optional>
 
+#include "client/data/flush/batch_extender.h"
 #include "client/data/flush/batch_sender.h"
 #include "client/data/flush/space_waiter.h"
 
@@ -33,15 +34,17 @@ class FlushSource {
   [[nodiscard]] virtual ByteRange get_dirty_bounds(uint64_t chunk_index) const = 0;
 };
 
-// Decides when dirty chunks are written back (C5): on demand, when a batch is full, or on a
-// periodic timer. A source must live until its flushes have finished.
+// Decides when dirty chunks are written back (C5): on demand, when a batch is full, on a
+// periodic timer, or when a file's extended batch is due. A source must live until its flushes have
+// finished.
 class Flusher {
  public:
-  Flusher(Runtime& runtime, RequestRouter& router, SessionView& session)
+  Flusher(Runtime& runtime, RequestRouter& router, SessionView& session, uint64_t cache_bytes)
       : router_(router),
         sender_(runtime, router, session),
         space_(runtime, sender_, session.get_map()),
         runtime_(runtime),
+        max_extended_bytes_(cache_bytes / 4),
         timer_(runtime) {}
 
   // Records that the bytes of `range` have become dirty.
@@ -50,7 +53,8 @@ class Flusher {
   // each has been acknowledged or lost, which may be at once.
   void flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task);
   // As flush_range(), for another node's read, which may wait for a growing batch to be complete.
-  void flush_for_reader(InodeId inode, ByteRange range, GroupId group, Task task);
+  // Only a poll waits for an extended one.
+  void flush_for_reader(InodeId inode, ByteRange range, GroupId group, bool is_poll, Task task);
   // As flush_range(), but fails with ENOSPC, and keeps the bytes, once the file is out of space.
   void sync_range(InodeId inode, ByteRange range, Callback<void> callback);
   // As sync_range(), for all files.
@@ -68,6 +72,8 @@ class Flusher {
   // flush_range() without a group, wait for its release and then flush again.
   void hold_file(InodeId inode) { held_files_.try_emplace(inode); }
   void release_file(InodeId inode);
+  // Requires that the file has no unsaved bytes.
+  void close_file(InodeId inode);
 
   BatchSender& get_sender() { return sender_; }
   SpaceWaiter& get_space_waiter() { return space_; }
@@ -101,24 +107,38 @@ class Flusher {
     FlushSource* source = nullptr;
     GroupId group = 0;
     std::optional<Batch> dirty;
-    uint64_t written_bytes = 0;  // Since flush_chunk().
+    uint64_t written_bytes = 0;  // Since flush_chunk(), unless its batch is extended.
     bool is_queued = false;
     bool is_blocked = false;  // A dirty byte overlaps a byte in flight.
     std::list<Batch> in_flight;
   };
+  struct File {
+    explicit File(Runtime& runtime) : timer(runtime) {}
+
+    BatchExtender extender;
+    Timer timer;  // Pending while the batch is extended.
+    TimePoint timer_deadline;
+    bool is_reader_waiting = false;  // Other than a poll.
+  };
+  // `kNow`, or who waits until a timer sends the dirty bytes.
+  enum class Urgency { kNow, kRead, kPoll };
   struct ServerQueue {
     std::deque<ChunkKey> chunks;
     uint64_t in_flight_bytes = 0;
   };
 
-  // `is_lazy`: leaves it to the timer to send the dirty bytes.
   void flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task,
-                          bool is_lazy = false);
+                          Urgency urgency = Urgency::kNow);
   void withdraw_from_chunk(ChunkKey key, Chunk& chunk, ByteRange range, Barriers& detached);
   void start_timer(Duration delay);
   void handle_timer();
   [[nodiscard]] bool is_batch_growing() const;
+  void flush_files(bool may_extend);
   void flush_file(InodeId inode);
+  void finish_file_batch(File& file);
+  [[nodiscard]] bool can_extend_batch(const File& file) const;
+  void extend_batch(InodeId inode, File& file);
+  void start_extension_timer(InodeId inode, File& file);
   ServerQueue& get_queue(GroupId group);
   void flush_chunk(ChunkKey key, Chunk& chunk);
   void drain_queue(ServerQueue& queue);
@@ -137,6 +157,9 @@ class Flusher {
   std::map<std::optional<TargetId>, ServerQueue> queues_;
   std::map<InodeId, std::vector<Task>> held_files_;  // With the tasks that await their release.
   uint64_t unqueued_bytes_ = 0;                      // The sum of Chunk::written_bytes.
+  std::map<InodeId, File> files_;  // Those that were written since they were opened.
+  uint64_t extended_bytes_ = 0;    // Of all extended batches.
+  const uint64_t max_extended_bytes_;
   Timer timer_;
   int idle_period_count_ = 0;
   int batch_period_count_ = 0;      // Since unqueued_bytes_ was last 0.

@@ -43,7 +43,10 @@ bool ReadService::Read::needs_read_lease() const {
 }
 
 ReadService::ReadService(GroupContext& group, CallbackTracker& callbacks, LeaseService& leases)
-    : group_(group), leases_(leases), flush_rounds_(group, callbacks) {
+    : group_(group),
+      leases_(leases),
+      flush_rounds_(group, callbacks, FlushRounds::Purpose::kRead),
+      poll_rounds_(group, callbacks, FlushRounds::Purpose::kPoll) {
   leases_.set_release_observer(std::bind_front(&ReadService::handle_release, this));
 }
 
@@ -93,8 +96,9 @@ void ReadService::start_read(const std::shared_ptr<const Request>& request, uint
   Read& read = entry->second;
   read = {request, key, ++last_serial_number_, range, mode, request->connection->charge_request()};
   if (mode == wire::ReadRequest::PREFETCH) read.arrival_time = group_.server.runtime.get_time();
-  read.needs_flush = read.is_listing() ? request->message.list_extents().is_coherent()
-                                       : mode == wire::ReadRequest::COHERENT;
+  read.needs_flush = read.is_listing()
+                         ? request->message.list_extents().is_coherent()
+                         : mode == wire::ReadRequest::COHERENT || mode == wire::ReadRequest::POLL;
   continue_read(read);
 }
 
@@ -219,13 +223,13 @@ bool ReadService::flush_holders(Read& read) {
   }
   read.needs_flush = false;
   read.awaited_holder_count = holders.size();
+  FlushRounds& rounds = read.mode == wire::ReadRequest::POLL ? poll_rounds_ : flush_rounds_;
   for (const SessionId holder : holders) {
-    flush_rounds_.request_flush(holder, access.inode, range,
-                                [this, reference = make_reference(read)] {
-                                  Read* waiting = find(reference);
-                                  if (waiting == nullptr) return;
-                                  if (--waiting->awaited_holder_count == 0) resume(reference);
-                                });
+    rounds.request_flush(holder, access.inode, range, [this, reference = make_reference(read)] {
+      Read* waiting = find(reference);
+      if (waiting == nullptr) return;
+      if (--waiting->awaited_holder_count == 0) resume(reference);
+    });
   }
   return holders.empty();
 }

@@ -107,6 +107,7 @@ class ReadService {
   GroupContext& group_;
   LeaseService& leases_;
   FlushRounds flush_rounds_;
+  FlushRounds poll_rounds_;  // These may take long, so no other read waits behind them.
   absl::node_hash_map<Key, Read> reads_;
   uint64_t last_serial_number_ = 0;
   absl::btree_set<Key> blocked_;  // By the grace period or a truncation.
