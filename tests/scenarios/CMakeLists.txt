@@ -153,6 +153,10 @@ seamfs_add_rule_test(L7.unlisted scenario_test
 seamfs_add_rule_test(R1.fourth_member scenario_test
                      StopModes/DoubleFailureTest.LossOfTwoMembersStallsForLessThanTwoSecondsAndAwaitsNoCopy/0)
 seamfs_add_rule_test(S6.narrow scenario_test SmallWriteTest.NarrowStripesAreMerged)
+seamfs_add_rule_test(C5.extension scenario_test
+                     SlowWriterTest.FlushesTwicePerFsyncBesideAWaitingReader)
+seamfs_add_rule_test(C5.poll scenario_test SlowWriterTest.PollsWaitForTheBatch)
+seamfs_add_rule_test(C5.backoff scenario_test SlowWriterTest.WriterThatWaitsForItsReaderKeepsItsRate)
 seamfs_add_rule_test(S6.scan scenario_test SmallWriteTest.NewPrimaryConvertsTheBytesOfItsPredecessor)
 seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareStripes)
 seamfs_add_rule_test(S12.timeout scenario_test

@@ -139,6 +139,7 @@ void Flusher::flush_leased_range(InodeId inode, ByteRange range, std::optional<G
     for (Batch& batch : chunk.in_flight) attach_barrier(batch);
     if (!chunk.dirty || !attach_barrier(*chunk.dirty)) continue;
     if (urgency != Urgency::kNow && !chunk.is_queued) {
+      if (urgency == Urgency::kPoll) SEAMFS_COVER("client.poll_awaits_batch");
       if (urgency == Urgency::kRead) is_reader_waiting_ = files_.at(inode).is_reader_waiting = true;
       continue;
     }
