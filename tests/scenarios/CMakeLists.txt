@@ -156,6 +156,8 @@ seamfs_add_rule_test(S6.narrow scenario_test SmallWriteTest.NarrowStripesAreMerg
 seamfs_add_rule_test(C5.extension scenario_test
                      SlowWriterTest.FlushesTwicePerFsyncBesideAWaitingReader)
 seamfs_add_rule_test(C5.poll scenario_test SlowWriterTest.PollsWaitForTheBatch)
+seamfs_add_rule_test(C5.queue scenario_test SlowWriterTest.PollBehindAnotherWaitsForOnlyOneBatch)
+seamfs_add_rule_test(C5.release scenario_test SlowWriterTest.SerialReaderPrefetchesEachBatch)
 seamfs_add_rule_test(C5.backoff scenario_test SlowWriterTest.WriterThatWaitsForItsReaderKeepsItsRate)
 seamfs_add_rule_test(S6.scan scenario_test SmallWriteTest.NewPrimaryConvertsTheBytesOfItsPredecessor)
 seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareStripes)

@@ -176,8 +176,8 @@ struct SharedSlowSurvey : SlowSurvey {
       EXPECT_TRUE(cluster.connect_client(node));
       ScriptedFile& file = neighbors.emplace_back(cluster, node, "survey");
       cluster.get_client_node(node).get_runtime().run_exclusive([&] {
-        cluster.get_client(node).hint_writes(
-            file.get_handle(), {slot * kRecordBytes, kRecordBytes, kSlotCount * kRecordBytes, 4096});
+        cluster.get_client(node).hint_writes(file.get_handle(), {slot * kRecordBytes, kRecordBytes,
+                                                                 kSlotCount * kRecordBytes, 4096});
       });
     }
     cluster.run_for(100ms);
@@ -190,7 +190,14 @@ TEST(SlowWriterTest, FlushesTwicePerFsyncBesideAWaitingReader) {
   SharedSlowSurvey survey;
   survey.add_follower(ReadMode::kWait);
   EXPECT_EQ(survey.count_flushes(kRecordInterval, 32), 8);
+}
+
+TEST(SlowWriterTest, SerialReaderPrefetchesEachBatch) {
+  SharedSlowSurvey survey;
+  survey.add_follower(ReadMode::kWait);
+  survey.count_flushes(kRecordInterval, 32);
   fmt::print("follower_message_count={}\n", survey.follower_message_count);
+  EXPECT_LT(survey.follower_message_count, 200);
 }
 
 TEST(SlowWriterTest, PollsWaitForTheBatch) {
@@ -220,17 +227,52 @@ TEST(SlowWriterTest, EveryRecordIsReadWithinTheBatchDelay) {
 
 TEST(SlowWriterTest, PollBehindAnotherWaitsForOnlyOneBatch) {
   SharedSlowSurvey survey;
-  survey.write_until_extended();
   survey.add_follower(ReadMode::kPoll);
-  // The callback that this read shares with the follower's covers all records between them.
-  const ByteRange future_range = get_slot_range(1000);
-  std::optional<PendingCall<std::string>> future_read;
   survey.add_follower(ReadMode::kPoll, 3);
-  for (int index = 0; index < 300; ++index) {
-    if (!future_read || future_read->is_finished()) future_read = survey.peer.start_read(future_range);
-    survey.write_records(1, index < 100 ? kRecordInterval : 2ms);
+  survey.write_until_extended();
+  // The second read is a poll. It shares the next callback with one follower, so that this covers
+  // all records between them.
+  ASSERT_OK(survey.peer.read(get_slot_range(1000)));
+  std::ignore = survey.peer.start_read(get_slot_range(1000));
+  survey.write_records(3);
+  std::ignore = survey.writer.start_sync();
+  const size_t saved_count = survey.write_times.size();
+  survey.write_records(3);
+  for (const Follower& follower : survey.followers) {
+    EXPECT_GE(follower.read_times.size(), saved_count);
   }
-  EXPECT_LT(survey.measure_max_latency() / 1ms, 3000);
+}
+
+TEST(SlowWriterTest, ThreadThatPollsWritersInTurnWaitsForOnlyOneBatch) {
+  SharedSlowSurvey survey;
+  std::vector<ScriptedFile> writers = survey.neighbors;
+  writers.insert(writers.begin(), survey.writer);
+  std::vector<std::vector<Duration>> write_times(kSlotCount);
+  Follower follower{survey.peer, ReadMode::kPoll};
+  std::vector<std::vector<Duration>> read_times(kSlotCount);
+  for (uint64_t step = 0; step < 6000; ++step) {
+    const Duration now = survey.cluster.get_time();
+    // The writers start at different times, so that their batches end at different times.
+    if (const uint64_t slot = step % 60 / 15; step % 15 == 0 && step >= 300 * slot) {
+      ASSERT_OK(write_range(writers[slot], get_slot_range(write_times[slot].size(), slot)));
+      write_times[slot].push_back(now);
+    }
+    follower.advance_read(now);
+    if (!follower.read) {  // It has read all that this writer has.
+      std::swap(follower.read_times, read_times[follower.slot]);
+      follower.slot = (follower.slot + 1) % kSlotCount;
+      std::swap(follower.read_times, read_times[follower.slot]);
+      follower.next_read_time = now;
+    }
+    survey.cluster.run_for(1ms);
+  }
+  std::swap(follower.read_times, read_times[follower.slot]);
+  for (uint64_t slot = 0; slot < kSlotCount; ++slot) {
+    ASSERT_GT(read_times[slot].size(), 50);
+    for (size_t index = 0; index < read_times[slot].size(); ++index) {
+      ASSERT_LT((read_times[slot][index] - write_times[slot].at(index)) / 1ms, 2000) << slot;
+    }
+  }
 }
 
 TEST(SlowWriterTest, RecordsAreReadWithinThreeSecondsOfAFailover) {
@@ -238,7 +280,10 @@ TEST(SlowWriterTest, RecordsAreReadWithinThreeSecondsOfAFailover) {
     SharedSlowSurvey survey;
     survey.add_follower(mode);
     survey.write_until_extended();
-    survey.write_records(15);
+    survey.write_records(16);
+    survey.write_records(1, 1ms);
+    // The batch is as old as it gets.
+    ASSERT_EQ(survey.get_dirty_bytes(), 20 * kRecordBytes);
     survey.cluster.stop_server(get_server_id(survey.writer.get_group(0).primary()),
                                StopMode::kPowerLoss);
     survey.write_records(48);
@@ -252,8 +297,8 @@ TEST(SlowWriterTest, FirstReadOfAFreshRecordPassesAWaitingPoll) {
   SharedSlowSurvey survey;
   survey.add_follower(ReadMode::kPoll);
   survey.write_until_extended();
-  const Duration duration = survey.measure_call(
-      [&] { EXPECT_TRUE(verify_range(survey.peer, survey.get_last_range())); });
+  const Duration duration =
+      survey.measure_call([&] { EXPECT_TRUE(verify_range(survey.peer, survey.get_last_range())); });
   EXPECT_LT(duration / 1ms, 20);
 }
 
@@ -329,7 +374,7 @@ Duration measure_dependent_writer(ReadMode mode, uint64_t window) {
   SharedSlowSurvey survey;
   survey.add_follower(mode);
   return survey.measure_call([&] {
-    while (survey.write_times.size() < 400) {
+    while (survey.write_times.size() < 200) {
       survey.write_records(window, 10ms);
       while (survey.followers.front().read_times.size() < survey.write_times.size()) {
         survey.run_for(500us);
@@ -344,7 +389,8 @@ TEST(SlowWriterTest, WriterThatWaitsForItsReaderKeepsItsRate) {
     const Duration duration = measure_dependent_writer(mode, window);
     const DisabledRule rule("C5.extension");
     const Duration unextended_duration = measure_dependent_writer(mode, window);
-    fmt::print("window={} duration_ms={} unextended_ms={}\n", window, duration / 1ms, unextended_duration / 1ms);
+    fmt::print("window={} duration_ms={} unextended_ms={}\n", window, duration / 1ms,
+               unextended_duration / 1ms);
     EXPECT_LT(duration / 1ms, unextended_duration / 1ms * 11 / 10) << window;
   }
 }

@@ -33,7 +33,8 @@ void FlushRounds::start_round(Key key, Round round) {
   callback.set_kind(wire::Callback::FLUSH);
   callback.set_skips_refused_bytes(purpose_ == Purpose::kSize && SEAMFS_RULE("L16.refused"));
   const Duration queue_time = group_.server.runtime.get_time() - round.request_time;
-  callback.set_is_for_poll(purpose_ == Purpose::kPoll && queue_time <= kMaxPollQueueTime);
+  callback.set_is_for_poll(purpose_ == Purpose::kPoll &&
+                           (queue_time <= kMaxPollQueueTime || !SEAMFS_RULE("C5.queue")));
   encode_range(round.range, callback.mutable_range());
   callbacks_.send(key.first, key.second, std::move(callback),
                   [this, key, waiters = std::move(round.waiters)]() mutable {

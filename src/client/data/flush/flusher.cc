@@ -67,6 +67,7 @@ void Flusher::add_write(FlushSource& source, ByteRange range) {
     if (!chunk.dirty) chunk.dirty = Batch{piece};
     ByteRange& bounds = chunk.dirty->bounds;
     bounds = {std::min(bounds.begin, piece.begin), std::max(bounds.end, piece.end)};
+    chunk.dirty->is_extended = is_extended;
     if (!is_extended) chunk.written_bytes += piece.size();
     has_full_chunk |= chunk.written_bytes >= kChunkBatchBytes;
   });
@@ -233,6 +234,7 @@ void Flusher::extend_batch(InodeId inode, File& file) {
   file.extender.extend_batch();
   extended_bytes_ += file.extender.get_batch_bytes();
   for (auto& [key, chunk] : select_chunks(chunks_, inode, kWholeFile)) {
+    if (chunk.dirty) chunk.dirty->is_extended = true;
     unqueued_bytes_ -= std::exchange(chunk.written_bytes, 0);
   }
   start_extension_timer(inode, file);
@@ -466,6 +468,8 @@ void Flusher::finish_batch(ChunkKey key, std::list<Batch>::iterator batch, Serve
   const auto entry = chunks_.find(key);
   Chunk& chunk = entry->second;
   const auto barriers = std::move(batch->barriers);
+  // No flush would carry the releases soon, and the readers' prefetches wait for them.
+  if (batch->is_extended && SEAMFS_RULE("C5.release")) release_task_.request();
   chunk.in_flight.erase(batch);
   if (std::exchange(chunk.is_blocked, false)) {
     flush_chunk(key, chunk);

@@ -46,7 +46,9 @@ class Flusher {
         space_(runtime, sender_, session.get_map()),
         runtime_(runtime),
         max_extended_bytes_(cache_bytes / 4),
-        timer_(runtime) {}
+        timer_(runtime),
+        release_task_(runtime,
+                      [&router] { router.get_links().send_lazy_requests(TimePoint::max()); }) {}
 
   // Records that the bytes of `range` have become dirty.
   void add_write(FlushSource& source, ByteRange range);
@@ -95,6 +97,7 @@ class Flusher {
     ByteRange bounds;
     Barriers barriers;
     std::vector<ByteRange> runs;  // Once it is in flight.
+    bool is_extended = false;
 
     void attach_barrier(const std::shared_ptr<Barrier>& barrier) {
       barriers.push_back(barrier);
@@ -163,6 +166,7 @@ class Flusher {
   uint64_t extended_bytes_ = 0;    // Of all extended batches.
   const uint64_t max_extended_bytes_;
   Timer timer_;
+  CoalescedTask release_task_;
   int idle_period_count_ = 0;
   int batch_period_count_ = 0;      // Since unqueued_bytes_ was last 0.
   int active_period_count_ = 0;     // Consecutive periods with a write.
