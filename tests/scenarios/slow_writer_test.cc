@@ -196,15 +196,13 @@ TEST(SlowWriterTest, SerialReaderPrefetchesEachBatch) {
   SharedSlowSurvey survey;
   survey.add_follower(ReadMode::kWait);
   survey.count_flushes(kRecordInterval, 32);
-  fmt::print("follower_message_count={}\n", survey.follower_message_count);
-  EXPECT_LT(survey.follower_message_count, 200);
+  EXPECT_LT(survey.follower_message_count, 128);
 }
 
 TEST(SlowWriterTest, PollsWaitForTheBatch) {
   SharedSlowSurvey survey;
   survey.add_follower(ReadMode::kPoll);
   EXPECT_LE(survey.count_flushes(kRecordInterval, 32), 12);
-  fmt::print("follower_message_count={}\n", survey.follower_message_count);
 }
 
 TEST(SlowWriterTest, OtherRatesFlushOnceASecondOrWithAFullBatch) {
@@ -235,7 +233,9 @@ TEST(SlowWriterTest, PollBehindAnotherWaitsForOnlyOneBatch) {
   ASSERT_OK(survey.peer.read(get_slot_range(1000)));
   std::ignore = survey.peer.start_read(get_slot_range(1000));
   survey.write_records(3);
+  // The fsync ends the batch, and the next begins before the callback is complete.
   std::ignore = survey.writer.start_sync();
+  survey.cluster.run_for(100us);
   const size_t saved_count = survey.write_times.size();
   survey.write_records(3);
   for (const Follower& follower : survey.followers) {

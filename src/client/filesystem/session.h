@@ -12,11 +12,14 @@ namespace seamfs {
 // One session with its data path.
 class Session final : public SessionView {
  public:
+  using ManagerCaller = std::function<void(wire::ManagerRequest, Callback<wire::ManagerResponse>)>;
+
   // `on_refusal` is deferred when a server refuses the session, and `on_map` when one sends its
   // map.
   Session(Runtime& runtime, const ClusterMap& map, PhaseLatencies& latencies,
           UnreportedLosses& losses, SessionId id, Revision creation_revision, uint64_t signature,
-          Task on_refusal, std::function<void(const wire::MapUpdate&)> on_map)
+          Task on_refusal, std::function<void(const wire::MapUpdate&)> on_map,
+          ManagerCaller call_manager)
       : runtime_(runtime),
         map_(map),
         latencies_(latencies),
@@ -25,7 +28,8 @@ class Session final : public SessionView {
         creation_revision_(creation_revision),
         signature_(signature),
         on_refusal_(std::move(on_refusal)),
-        on_map_(std::move(on_map)) {}
+        on_map_(std::move(on_map)),
+        call_manager_(std::move(call_manager)) {}
 
   [[nodiscard]] SessionId get_id() const override { return id_; }
   [[nodiscard]] Revision get_creation_revision() const override { return creation_revision_; }
@@ -41,6 +45,17 @@ class Session final : public SessionView {
 
   void record_loss(InodeId inode, ByteRange range, const Error& error) override {
     losses_.record_loss(inode, range, error);
+  }
+
+  void query_quota(InodeId inode, Callback<bool> callback) override {
+    wire::ManagerRequest request;
+    request.mutable_namespace_request()->set_inode(inode);
+    request.mutable_namespace_request()->mutable_list_quotas()->set_is_nearest(true);
+    call_manager_(std::move(request),
+                  [callback = std::move(callback)](const auto& response) mutable {
+                    if (!response) return callback(std::unexpected(response.error()));
+                    callback(!response->namespace_reply().quotas().empty());
+                  });
   }
 
   void record_latency(Phase phase, TimePoint start_time) override {
@@ -71,6 +86,7 @@ class Session final : public SessionView {
   uint64_t signature_;
   Task on_refusal_;
   std::function<void(const wire::MapUpdate&)> on_map_;
+  ManagerCaller call_manager_;
   TimePoint valid_until_;
   bool is_refused_ = false;
   std::unique_ptr<DataClient> data_client_;

@@ -286,7 +286,10 @@ void SessionManager::handle_grant(const wire::SessionGrant& grant, TimePoint sen
     session_ = std::make_unique<Session>(
         runtime_, map_, latencies_, losses_, grant.session(), grant.creation_revision(),
         grant.signature(), [this, id = grant.session()] { handle_expiry(id); },
-        std::bind_front(&SessionManager::handle_map_update, this));
+        std::bind_front(&SessionManager::handle_map_update, this),
+        [this, id = grant.session()](wire::ManagerRequest request, auto callback) {
+          call(std::move(request), {.required_session = id}, std::move(callback));
+        });
     session_->extend_validity(valid_until);
     session_->start_data_client(paths_, options_);
     renewal_interval_ =

@@ -21,6 +21,7 @@ class OutdatedAddressTest : public ServerFixture,
   void handle_forwarded_map(const wire::MapUpdate& /*snapshot*/) override {}
   void handle_refusal() override {}
   void record_loss(InodeId /*inode*/, ByteRange /*range*/, const Error& /*error*/) override {}
+  void query_quota(InodeId /*inode*/, Callback<bool> /*callback*/) override {}
   void record_latency(Phase /*phase*/, TimePoint /*start_time*/) override {}
   void handle_connect(TargetId /*server*/) override {}
   void handle_batch(TargetId /*server*/, const wire::ServerBatch& /*batch*/,

@@ -29,6 +29,7 @@ constexpr int kMaxStripePeriodCount = 8;
 constexpr int kSteadyPeriodCount = 2;
 constexpr Duration kMinReaderBackoff = std::chrono::milliseconds(50);
 constexpr Duration kMaxReaderBackoff = std::chrono::seconds(10);
+constexpr Duration kQuotaQueryInterval = std::chrono::seconds(10);
 
 std::vector<ByteRange> list_runs(const ExtentList& extents) {
   std::vector<ByteRange> runs;
@@ -160,7 +161,7 @@ void Flusher::flush_for_reader(InodeId inode, ByteRange range, GroupId group, bo
   if (file == files_.end()) return task();
   const bool is_extended = file->second.extender.is_extended();
   Urgency urgency = Urgency::kNow;
-  if (is_poll && (is_extended || can_extend_batch(file->second)) && SEAMFS_RULE("C5.poll")) {
+  if (is_poll && (is_extended || can_extend_batch(inode, file->second)) && SEAMFS_RULE("C5.poll")) {
     urgency = Urgency::kPoll;
   } else if (!is_extended && active_period_count_ >= kSteadyPeriodCount && is_batch_growing() &&
              runtime_.get_time() >= reader_backoff_end_ && SEAMFS_RULE("C5.reader")) {
@@ -210,7 +211,7 @@ void Flusher::flush_files(bool may_extend) {
   for_each_inode(chunks_, [&](InodeId inode) {
     File& file = files_.at(inode);
     if (file.extender.is_extended()) return;
-    if (may_extend && can_extend_batch(file)) return extend_batch(inode, file);
+    if (may_extend && can_extend_batch(inode, file)) return extend_batch(inode, file);
     flush_file(inode);
   });
 }
@@ -222,11 +223,28 @@ void Flusher::finish_file_batch(File& file) {
   file.is_reader_waiting = false;
 }
 
-bool Flusher::can_extend_batch(const File& file) const {
+bool Flusher::can_extend_batch(InodeId inode, File& file) {
   const auto min_bytes = sender_.get_min_stripe_bytes();
   return min_bytes && !file.is_reader_waiting &&
          extended_bytes_ + file.extender.get_batch_bytes() <= max_extended_bytes_ &&
-         file.extender.can_extend(runtime_.get_time(), *min_bytes) && SEAMFS_RULE("C5.extension");
+         file.extender.can_extend(runtime_.get_time(), *min_bytes) && SEAMFS_RULE("C5.extension") &&
+         !may_exceed_quota(inode, file);
+}
+
+// A quota counts saved bytes, so extended batches would exceed it by seconds of writes (M15). A
+// reservation has been charged in advance.
+bool Flusher::may_exceed_quota(InodeId inode, File& file) {
+  if (session_.get_map().reserved_inodes.contains(inode)) return false;
+  if (runtime_.get_time() >= file.next_quota_query_time) {
+    file.next_quota_query_time = TimePoint::max();
+    session_.query_quota(inode, scope_.bind([this, inode](const Result<bool>& has_quota) {
+      const auto entry = files_.find(inode);
+      if (entry == files_.end()) return;
+      entry->second.may_have_quota = has_quota.value_or(entry->second.may_have_quota);
+      entry->second.next_quota_query_time = runtime_.get_time() + kQuotaQueryInterval;
+    }));
+  }
+  return file.may_have_quota;
 }
 
 void Flusher::extend_batch(InodeId inode, File& file) {

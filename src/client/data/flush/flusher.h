@@ -42,6 +42,7 @@ class Flusher {
  public:
   Flusher(Runtime& runtime, RequestRouter& router, SessionView& session, uint64_t cache_bytes)
       : router_(router),
+        session_(session),
         sender_(runtime, router, session),
         space_(runtime, sender_, session.get_map()),
         runtime_(runtime),
@@ -123,6 +124,8 @@ class Flusher {
     Timer timer;  // Pending while the batch is extended.
     TimePoint timer_deadline;
     bool is_reader_waiting = false;  // Other than a poll.
+    bool may_have_quota = true;
+    TimePoint next_quota_query_time = TimePoint::min();
   };
   // `kNow`, or who waits until a timer sends the dirty bytes.
   enum class Urgency { kNow, kRead, kPoll };
@@ -140,7 +143,9 @@ class Flusher {
   void flush_files(bool may_extend);
   void flush_file(InodeId inode);
   void finish_file_batch(File& file);
-  [[nodiscard]] bool can_extend_batch(const File& file) const;
+  bool can_extend_batch(InodeId inode, File& file);
+  // Also starts a query of the quota, if one is due.
+  bool may_exceed_quota(InodeId inode, File& file);
   void extend_batch(InodeId inode, File& file);
   void start_extension_timer(InodeId inode, File& file);
   ServerQueue& get_queue(GroupId group);
@@ -153,6 +158,8 @@ class Flusher {
   static void count_down_barriers(const Barriers& barriers);
 
   RequestRouter& router_;
+  SessionView& session_;
+  CallbackScope scope_;
   BatchSender sender_;
   SpaceWaiter space_;
   UtilizationMeter utilization_;  // Of the flush requests.

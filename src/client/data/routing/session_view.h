@@ -22,6 +22,8 @@ class SessionView {
   virtual void handle_refusal() = 0;
   // Bytes were lost that a sync had reported as waiting for space. Their handle may be closed (P7).
   virtual void record_loss(InodeId inode, ByteRange range, const Error& error) = 0;
+  // Asks the manager whether a directory above the file has a quota. `callback` is deferred.
+  virtual void query_quota(InodeId inode, Callback<bool> callback) = 0;
   // Records a phase that began at `start_time` and ends now.
   virtual void record_latency(Phase phase, TimePoint start_time) = 0;
 };
