@@ -225,22 +225,27 @@ TEST(SlowWriterTest, EveryRecordIsReadWithinTheBatchDelay) {
 
 TEST(SlowWriterTest, PollBehindAnotherWaitsForOnlyOneBatch) {
   SharedSlowSurvey survey;
-  survey.add_follower(ReadMode::kPoll);
-  survey.add_follower(ReadMode::kPoll, 3);
   survey.write_until_extended();
-  // The second read is a poll. It shares the next callback with one follower, so that this covers
-  // all records between them.
-  ASSERT_OK(survey.peer.read(get_slot_range(1000)));
-  std::ignore = survey.peer.start_read(get_slot_range(1000));
-  survey.write_records(3);
-  // The fsync ends the batch, and the next begins before the callback is complete.
+  // The last two polls share a callback, which covers all records between them.
+  const ByteRange range = get_slot_range(survey.write_times.size());
+  std::vector<std::pair<ScriptedFile, ByteRange>> readers{
+      {{survey.cluster, SlowSurvey::kFollower, "survey"}, range},
+      {{survey.cluster, 3, "survey"}, range},
+      {survey.peer, get_slot_range(1000)}};
+  for (auto& [file, polled_range] : readers) ASSERT_EQ(file.read(polled_range), "");
+  survey.write_records(1, 10ms);
+  std::vector<PendingCall<std::string>> polls;
+  for (auto& [file, polled_range] : readers) {
+    polls.push_back(file.start_read(polled_range));
+    survey.write_records(1);
+  }
+  ASSERT_FALSE(polls[1].is_finished());
+  // The fsync ends the batch, and the next one begins before the first callback is complete.
   std::ignore = survey.writer.start_sync();
   survey.cluster.run_for(100us);
-  const size_t saved_count = survey.write_times.size();
-  survey.write_records(3);
-  for (const Follower& follower : survey.followers) {
-    EXPECT_GE(follower.read_times.size(), saved_count);
-  }
+  survey.write_records(1);
+  for (const auto& poll : polls) ASSERT_TRUE(poll.is_finished());
+  EXPECT_TRUE(check_record(polls[1], range));
 }
 
 TEST(SlowWriterTest, ThreadThatPollsWritersInTurnWaitsForOnlyOneBatch) {
