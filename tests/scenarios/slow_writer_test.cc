@@ -350,6 +350,7 @@ TEST(SlowWriterTest, RareWritesAndOtherFilesAreNotDelayed) {
 TEST(SlowWriterTest, BatchesOfManyFilesLeaveRoomInASmallCache) {
   SlowSurvey survey(8 * kMiB);
   std::vector<ScriptedFile> files;
+  files.reserve(16);
   for (int index = 0; index < 16; ++index) {
     files.emplace_back(survey.cluster, SlowSurvey::kWriter, std::to_string(index));
   }
