@@ -24,17 +24,21 @@ constexpr double kMinTasksPerMember = 1;
 // The latencies follow an overload only after a second or so. The limit is the same in both
 // directions, or noise would lower the count.
 constexpr double kMaxGrowthWithWriters = 1.2;
-constexpr double kMaxGrowthBelowShare = 1.5;
+// For a repair that is below its share, or has too few tasks to fill a queue.
+constexpr double kMaxFastGrowth = 1.5;
 // Shorter transfers wait in no long queue.
 constexpr double kShortTransferSeconds = 0.020;
 constexpr double kShortTransferSecondsWithWriters = 0.012;
-// Nor do longer ones that took nearly as long among few tasks, unless writers saturate the members.
-constexpr double kMaxQueueingRatio = 1.5;
-constexpr double kMaxSlowdownWithLongTransfers = 1.12;
-constexpr double kUnqueuedSampleWeight = 0.25;
-constexpr double kMaxUnqueuedCountRatio = 1.32;  // Up to this multiple of the counts below.
+// With longer ones, a repair keeps this many tasks in queues, as TCP Vegas does with packets.
+constexpr double kQueuedTasksPerMember = 2.5;
+// A set that overestimates the unqueued time would otherwise displace those that overlap it.
+constexpr double kMaxTasksWithLongTransfers = 16;
+// Writers keep their rate while their flushes leave them idle time. Other writers lose as much as
+// their latency rises.
+constexpr double kMaxWriterUtilization = 0.85;
+constexpr double kMaxSlowdownWithoutIdleTime = 1.12;
+constexpr double kUnqueuedSampleWeight = 0.5;
 constexpr double kUnqueuedTasksPerMember = 4;
-constexpr double kUnqueuedTasksWithWriters = 1.5;
 constexpr double kMaxTasksPerMember = 32;
 constexpr uint32_t kMinTransferCount = 4;  // One after the other, in each task.
 
@@ -76,6 +80,17 @@ float WriterLatencyMonitor::get_slowdown(TimePoint now) const {
                             (usual_microseconds_ + kToleranceMicroseconds));
 }
 
+void WriterUtilizationMonitor::record_report(float utilization) {
+  ++report_count_;
+  sum_ += utilization >= 0 && utilization <= 1 ? utilization : 1;
+}
+
+void WriterUtilizationMonitor::finish_interval() {
+  mean_.reset();
+  if (report_count_ == 0) return;
+  mean_ = std::exchange(sum_, 0) / static_cast<double>(std::exchange(report_count_, 0));
+}
+
 void ByteRateMonitor::record_counter(uint64_t byte_count, TimePoint now) {
   if (now == sample_time_) return;
   const std::chrono::duration<double> elapsed = now - std::exchange(sample_time_, now);
@@ -90,8 +105,12 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
     interval_.start_time = std::max(interval_.start_time, now - duration);
   }
   if (result.writer_slowdown() > 0) {
-    interval_.slowdown_sum += result.writer_slowdown();
+    interval_.log_slowdown_sum += std::log(result.writer_slowdown());
     ++interval_.slowdown_count;
+  }
+  if (result.has_writer_utilization()) {
+    interval_.utilization_sum += result.writer_utilization();
+    ++interval_.utilization_count;
   }
   uint32_t transfer_count = 1;
   if (task.goal == wire::MaintenanceTask::REPAIR && result.written_bytes() > 0) {
@@ -108,42 +127,56 @@ void MaintenancePacer::record_task(const StripeState& task, const wire::Maintena
 
 double MaintenancePacer::compute_growth(const Interval& interval) const {
   const double seconds = interval.get_transfer_seconds();
-  const double queueing_growth = kMaxQueueingRatio * unqueued_seconds_ / seconds;
+  const double queueing_growth =
+      unqueued_seconds_ > 0
+          ? std::min(unqueued_seconds_ / seconds + kQueuedTasksPerMember / tasks_per_member_,
+                     kMaxTasksWithLongTransfers / tasks_per_member_)
+          : 0;
   if (interval.slowdown_count == 0) {
     return std::max(
         std::clamp(std::max(kShortTransferSeconds / seconds, queueing_growth), 0.75, 2.0),
         kUnqueuedTasksPerMember / tasks_per_member_);
   }
-  const double slowdown = interval.slowdown_sum / interval.slowdown_count;
-  const double growth =
-      std::max({kShortTransferSecondsWithWriters / seconds,
-                std::min(queueing_growth, kMaxSlowdownWithLongTransfers / slowdown),
-                kUnqueuedTasksWithWriters / tasks_per_member_});
-  return std::min(std::clamp(growth, 1 / kMaxGrowthWithWriters, kMaxGrowthWithWriters),
+  // One stalled member would dominate the arithmetic mean.
+  const double slowdown = std::exp(interval.log_slowdown_sum / interval.slowdown_count);
+  double writer_growth = kMaxSlowdownWithoutIdleTime / slowdown;
+  if (interval.utilization_count > 0 && SEAMFS_RULE("repair.writer_utilization")) {
+    const double utilization = interval.utilization_sum / interval.utilization_count + 1e-6;
+    writer_growth = std::max(writer_growth, kMaxWriterUtilization / utilization);
+  }
+  const double growth = std::max({kShortTransferSecondsWithWriters / seconds,
+                                  std::min(queueing_growth, writer_growth),
+                                  kUnqueuedTasksWithWriters / tasks_per_member_});
+  const double max_growth = interval.repair_count > 0 && tasks_per_member_ < kQueuedTasksPerMember
+                                ? kMaxFastGrowth
+                                : kMaxGrowthWithWriters;
+  return std::min(std::clamp(growth, 1 / kMaxGrowthWithWriters, max_growth),
                   kMaxSlowdown / slowdown);
 }
 
 void MaintenancePacer::update_task_count(double member_count, TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
-  const double unqueued_count =
-      interval.slowdown_count > 0 ? kUnqueuedTasksWithWriters : kUnqueuedTasksPerMember;
-  if (interval.repair_count == 0) {
-    if (!interval.has_reached_limit) unqueued_seconds_ = 0;
+
+  // The deletions of duplicates are much shorter.
+  if (2 * interval.repair_count <= interval.task_count) {
+    if (!interval.has_reached_limit && interval.repair_count == 0) unqueued_seconds_ = 0;
   } else if (unqueued_seconds_ == 0) {
     unqueued_seconds_ = interval.get_transfer_seconds();
-  } else if (tasks_per_member_ < unqueued_count * kMaxUnqueuedCountRatio) {
+  } else if (tasks_per_member_ < kQueuedTasksPerMember) {
     unqueued_seconds_ =
         std::lerp(unqueued_seconds_, interval.get_transfer_seconds(), kUnqueuedSampleWeight);
   }
   // A repair keeps its count while it waits for a listing or for its next pass.
-  const double unused_factor = interval.repair_count > 0 ? 1 : 0.5;
+  const double unused_count = interval.repair_count > 0
+                                  ? tasks_per_member_
+                                  : std::max(tasks_per_member_ / 2, kUnqueuedTasksWithWriters);
   double count =
-      tasks_per_member_ * (interval.has_reached_limit ? compute_growth(interval) : unused_factor);
+      interval.has_reached_limit ? tasks_per_member_ * compute_growth(interval) : unused_count;
   if (interval.has_reached_limit && interval.repair_count > 0) {
     const double guaranteed_bytes = interval.guaranteed_rate_sum / interval.repair_count *
                                     member_count * ((now - interval.start_time) / 1.0s);
-    count = std::max(count, tasks_per_member_ * std::min(guaranteed_bytes / interval.repair_bytes,
-                                                         kMaxGrowthBelowShare));
+    count = std::max(count, tasks_per_member_ *
+                                std::min(guaranteed_bytes / interval.repair_bytes, kMaxFastGrowth));
   }
   tasks_per_member_ = std::clamp(count, kMinTasksPerMember, kMaxTasksPerMember);
 }
