@@ -153,7 +153,12 @@ void ControlState::respond_after_backup(Caller caller, const wire::NamespaceRepl
 }
 
 void ControlState::record_restore() {
-  mark_changed();
+  // Servers save the map at once for a cleared mark. A repeat or a further name clears none.
+  wire::MapUpdate change;
+  wire::InodeMark& mark = *change.add_inode_marks();
+  mark.set_kind(wire::InodeMark::TRASHED);
+  mark.set_is_cleared(true);
+  change_map(std::move(change));
   if (SEAMFS_RULE("M7.restore")) last_restore_revision_ = get_next_revision();
 }
 

@@ -119,11 +119,11 @@ class ControlState {
   void respond_with_error(Caller caller, const Error& error);
   // For a call that changed the namespace. Also waits for confirm_backup() (M7).
   void respond_after_backup(Caller caller, const wire::NamespaceReply& reply);
-  // Makes the open batch's responses also wait until two servers have stored its revision, so that
-  // a recovery without one server can tell that its source has every restore.
+  // Makes the open batch's responses also wait until two servers have saved its map, so that a
+  // recovery without one server can tell which files were restored.
   void record_restore();
   // A recovery will have the changes up to `revision`, or know that it lacks some. Two servers have
-  // stored `redundant_revision`.
+  // saved the map of `redundant_revision`.
   void confirm_backup(Revision revision, Revision redundant_revision);
   // Returns the newest revision for which a response waits, or 0.
   [[nodiscard]] Revision get_awaited_backup_revision() const;
