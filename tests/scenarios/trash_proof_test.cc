@@ -136,6 +136,7 @@ TEST_F(TrashProofTest, RecoveryFromALaggingBackupRevivesOnlyTheRestoredFile) {
   const std::string backup = get_backup();
   ASSERT_OK(remove_entry("last"));  // The servers pause after they have saved this map.
   ASSERT_OK(start_restore().wait_for_result(100ms));
+  cluster.run_for(50ms);  // A torn write of a further server would count as damage.
   for (size_t server = 0; server < 4; ++server) cluster.stop_server(server, StopMode::kPowerLoss);
   lose_store();
   for (const size_t server : {1, 2, 3}) cluster.start_server(server);
