@@ -6,6 +6,7 @@
 #include <memory_resource>
 #include <optional>
 
+#include "client/data/flush/batch_extender.h"
 #include "client/data/flush/batch_sender.h"
 #include "client/data/flush/space_waiter.h"
 #include "client/data/flush/utilization_meter.h"
@@ -34,16 +35,21 @@ class FlushSource {
   [[nodiscard]] virtual ByteRange get_dirty_bounds(uint64_t chunk_index) const = 0;
 };
 
-// Decides when dirty chunks are written back (C5): on demand, when a batch is full, or on a
-// periodic timer. A source must live until its flushes have finished.
+// Decides when dirty chunks are written back (C5): on demand, when a batch is full, on a
+// periodic timer, or when a file's extended batch is due. A source must live until its flushes have
+// finished.
 class Flusher {
  public:
-  Flusher(Runtime& runtime, RequestRouter& router, SessionView& session)
+  Flusher(Runtime& runtime, RequestRouter& router, SessionView& session, uint64_t cache_bytes)
       : router_(router),
+        session_(session),
         sender_(runtime, router, session),
         space_(runtime, sender_, session.get_map()),
         runtime_(runtime),
-        timer_(runtime) {}
+        max_extended_bytes_(cache_bytes / 4),
+        timer_(runtime),
+        release_task_(runtime,
+                      [&router] { router.get_links().send_lazy_requests(TimePoint::max()); }) {}
 
   // Records that the bytes of `range` have become dirty.
   void add_write(FlushSource& source, ByteRange range);
@@ -51,7 +57,8 @@ class Flusher {
   // each has been acknowledged or lost, which may be at once.
   void flush_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task);
   // As flush_range(), for another node's read, which may wait for a growing batch to be complete.
-  void flush_for_reader(InodeId inode, ByteRange range, GroupId group, Task task);
+  // Only a poll waits for an extended one.
+  void flush_for_reader(InodeId inode, ByteRange range, GroupId group, bool is_poll, Task task);
   // As flush_range(), but fails with ENOSPC, and keeps the bytes, once the file is out of space.
   void sync_range(InodeId inode, ByteRange range, Callback<void> callback);
   // As sync_range(), for all files.
@@ -69,6 +76,8 @@ class Flusher {
   // flush_range() without a group, wait for its release and then flush again.
   void hold_file(InodeId inode) { held_files_.try_emplace(inode); }
   void release_file(InodeId inode);
+  // Requires that the file has no unsaved bytes.
+  void close_file(InodeId inode);
 
   BatchSender& get_sender() { return sender_; }
   SpaceWaiter& get_space_waiter() { return space_; }
@@ -89,6 +98,7 @@ class Flusher {
     ByteRange bounds;
     Barriers barriers;
     std::vector<ByteRange> runs;  // Once it is in flight.
+    bool is_extended = false;
 
     void attach_barrier(const std::shared_ptr<Barrier>& barrier) {
       barriers.push_back(barrier);
@@ -102,24 +112,42 @@ class Flusher {
     FlushSource* source = nullptr;
     GroupId group = 0;
     std::optional<Batch> dirty;
-    uint64_t written_bytes = 0;  // Since flush_chunk().
+    uint64_t written_bytes = 0;  // Since flush_chunk(), unless its batch is extended.
     bool is_queued = false;
     bool is_blocked = false;  // A dirty byte overlaps a byte in flight.
     std::list<Batch> in_flight;
   };
+  struct File {
+    explicit File(Runtime& runtime) : timer(runtime) {}
+
+    BatchExtender extender;
+    Timer timer;  // Pending while the batch is extended.
+    TimePoint timer_deadline;
+    bool is_reader_waiting = false;  // Other than a poll.
+    bool may_have_quota = true;
+    TimePoint next_quota_query_time = TimePoint::min();
+  };
+  // `kNow`, or who waits until a timer sends the dirty bytes.
+  enum class Urgency { kNow, kRead, kPoll };
   struct ServerQueue {
     std::deque<ChunkKey> chunks;
     uint64_t in_flight_bytes = 0;
   };
 
-  // `is_lazy`: leaves it to the timer to send the dirty bytes.
   void flush_leased_range(InodeId inode, ByteRange range, std::optional<GroupId> group, Task task,
-                          bool is_lazy = false);
+                          Urgency urgency = Urgency::kNow);
   void withdraw_from_chunk(ChunkKey key, Chunk& chunk, ByteRange range, Barriers& detached);
   void start_timer(Duration delay);
   void handle_timer();
   [[nodiscard]] bool is_batch_growing() const;
+  void flush_files(bool may_extend);
   void flush_file(InodeId inode);
+  void finish_file_batch(File& file);
+  bool can_extend_batch(InodeId inode, File& file);
+  // Also starts a query of the quota, if one is due.
+  bool may_exceed_quota(InodeId inode, File& file);
+  void extend_batch(InodeId inode, File& file);
+  void start_extension_timer(InodeId inode, File& file);
   ServerQueue& get_queue(GroupId group);
   void flush_chunk(ChunkKey key, Chunk& chunk);
   void drain_queue(ServerQueue& queue);
@@ -130,6 +158,8 @@ class Flusher {
   static void count_down_barriers(const Barriers& barriers);
 
   RequestRouter& router_;
+  SessionView& session_;
+  CallbackScope scope_;
   BatchSender sender_;
   SpaceWaiter space_;
   UtilizationMeter utilization_;  // Of the flush requests.
@@ -139,7 +169,11 @@ class Flusher {
   std::map<std::optional<TargetId>, ServerQueue> queues_;
   std::map<InodeId, std::vector<Task>> held_files_;  // With the tasks that await their release.
   uint64_t unqueued_bytes_ = 0;                      // The sum of Chunk::written_bytes.
+  std::map<InodeId, File> files_;  // Those that were written since they were opened.
+  uint64_t extended_bytes_ = 0;    // Of all extended batches.
+  const uint64_t max_extended_bytes_;
   Timer timer_;
+  CoalescedTask release_task_;
   int idle_period_count_ = 0;
   int batch_period_count_ = 0;      // Since unqueued_bytes_ was last 0.
   int active_period_count_ = 0;     // Consecutive periods with a write.
