@@ -104,6 +104,7 @@ class ScriptedServerTest : public testing::Test, SessionView, ConnectionHandler 
   void handle_forwarded_map(const wire::MapUpdate& /*snapshot*/) override {}
   const ClusterMap& get_map() const override { return map; }
   void record_loss(InodeId /*inode*/, ByteRange /*range*/, const Error& /*error*/) override {}
+  void query_quota(InodeId /*inode*/, Callback<bool> /*callback*/) override {}
   void record_latency(Phase /*phase*/, TimePoint /*start_time*/) override {}
   void handle_refusal() override { client->handle_session_end(); }
   void handle_close(ConnectionId /*connection*/, const Error& /*reason*/) override {}
