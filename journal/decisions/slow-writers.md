@@ -69,6 +69,20 @@ The release used to travel with the next flush or after 250 ms. An extended batc
 | `pread_wait`, with the immediate release | 79 |
 | `pread` every 5 ms | 197 |
 
+## Through a mount and Python
+
+Six servers on a loaded machine, one run each, at 16 records a second for each writer.
+
+| | b63f1d44 with the bug fixes | Now |
+|---|---|---|
+| Four writers and a polling reader on five mounts, 512 records: flushes; callbacks | 534; 2,939 | 101; 276 |
+| Their write-to-read p99, s | 0.03 | 1.23 |
+| One writer and `follow`, 128 records: flushes | 134 | 20 |
+| Their longest write-to-read, s | 0.05 | 1.21 |
+
+The simulator's default workload extends about ten batches per seed, but a poll waited for one only twice in 300 seeds. With a temporary workload of survey writers and polling readers it did so
+20 times in 300 seeds, and none failed. `slow_writer_test.cc` scripts those cases.
+
 ## What remains
 
 A writer's network thread still wakes about 2.2 times per record, by `strace`: for 15 acknowledgements of each stripe, and for timers. Writers below 105 KB/s, frequent fsyncs and clusters without stripes are unchanged.
