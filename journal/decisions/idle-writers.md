@@ -46,6 +46,18 @@ A writer without pauses permits no wait and bypasses as before. If a group falls
 In the second run after the change, the host kept the vCPUs waiting for 96 s, against at most 19 s in the others. Writers that catch up after such a pause are not idle, so most of the gain was lost.
 The very first run had to touch the guest's memory for the first time.
 
+**Each change by itself** was only counted, on four cores of a loaded machine: 50 writers at 38 MB/s on one primary at a time, which is one group's share. They write evenly, not in bursts,
+so the two S12 rules were not separated. Three alternating runs of 11 s:
+
+| | Neither | `S10.idle` | Both S12 rules | All |
+|---|---|---|---|---|
+| Puts for each record | 1.35, 1.52, 1.48 | 1.41, 1.46, 1.42 | 1.05, 1.02, 1.07 | 0.94, 0.86, 0.91 |
+| Narrow stripes for each record | 0.03, 0.04, 0.04 | 0.00, 0.00, 0.00 | 0.03, 0.05, 0.07 | 0.01, 0.01, 0.01 |
+| Stored bytes for each byte | 1.58, 1.61, 1.63 | 1.49, 1.52, 1.51 | 1.45, 1.52, 1.61 | 1.47, 1.40, 1.44 |
+| fsync p50, ms | 13, 14, 14 | 12, 13, 13 | 21, 21, 21 | 23, 21, 21 |
+
+So `S10.idle` costs nothing, and the wait trades latency for a third of the puts.
+
 **The cost** is 13 ms for the median fsync of such writers, and only while a primary combines, which takes 13 writers within 50 ms. A program that computes for a fixed time between its
 fsyncs, instead of keeping to a schedule, is slowed by that wait.
 
