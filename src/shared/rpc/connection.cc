@@ -160,14 +160,12 @@ void Connection::update_watched_events() {
   const uint32_t events =
       (is_reading_paused() ? 0U : EPOLLIN) | (is_waiting_to_write_ ? EPOLLOUT : 0U);
   if (events == watched_events_) return;
-  // Every commit waits for replication, which must not queue behind thousands of clients (S8).
-  const bool is_urgent = parameters_.traffic_class == TrafficClass::kData;
   if (events == 0) {
     // With an empty mask, epoll would still report a reset in every round.
     loop_.unwatch_descriptor(socket_.get());
   } else if (const Status status = loop_.watch_descriptor(
                  socket_.get(), events,
-                 std::bind_front(&Connection::handle_events, shared_from_this()), is_urgent);
+                 std::bind_front(&Connection::handle_events, shared_from_this()));
              !status) {
     return fail(status.error());
   }

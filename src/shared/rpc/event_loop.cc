@@ -1,12 +1,10 @@
 #include "shared/rpc/event_loop.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <array>
 #include <cstring>
 #include <system_error>
-#include <vector>
 
 #include "shared/rpc/loop_thread.h"
 
@@ -66,8 +64,7 @@ void EventLoop::post_task(Task task) {
 
 bool EventLoop::is_current_thread() const { return current_loop == this; }
 
-Status EventLoop::watch_descriptor(int descriptor, uint32_t events, Handler handler,
-                                   bool is_urgent) {
+Status EventLoop::watch_descriptor(int descriptor, uint32_t events, Handler handler) {
   auto owned_handler = std::make_unique<Handler>(std::move(handler));
   epoll_event event{.events = events, .data = {.ptr = owned_handler.get()}};
   std::unique_lock lock(mutex_);
@@ -76,11 +73,6 @@ Status EventLoop::watch_descriptor(int descriptor, uint32_t events, Handler hand
     return make_error(errno, "cannot watch descriptor {}: {}", descriptor, std::strerror(errno));
   }
   handlers_[descriptor].swap(owned_handler);
-  if (is_urgent) {
-    urgent_events_[descriptor] = events;
-  } else {
-    urgent_events_.erase(descriptor);
-  }
   lock.unlock();
   // Tasks run after the round's events, which may point to the previous handler.
   if (owned_handler) post_task([previous_handler = std::move(owned_handler)] {});
@@ -91,7 +83,6 @@ void EventLoop::unwatch_descriptor(int descriptor) {
   std::unique_lock lock(mutex_);
   const auto entry = handlers_.extract(descriptor);
   if (entry.empty()) return;
-  urgent_events_.erase(descriptor);
   epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   lock.unlock();
   post_task([previous_handler = std::move(entry.mapped())] {});
@@ -110,26 +101,6 @@ void EventLoop::run_rounds() {
     for (int index = 0; index < event_count && !is_stopped_; ++index) {
       (*static_cast<Handler*>(events[index].data.ptr))(uint32_t{events[index].events});
     }
-    // epoll may have further ready descriptors, which it returns in their order of arrival.
-    if (event_count == kMaxRoundEventCount) handle_urgent_descriptors();
-  }
-}
-
-void EventLoop::handle_urgent_descriptors() {
-  static_assert(POLLIN == EPOLLIN && POLLOUT == EPOLLOUT);
-  std::vector<pollfd> descriptors;
-  std::vector<Handler*> handlers;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto [descriptor, events] : urgent_events_) {
-      descriptors.push_back({.fd = descriptor, .events = static_cast<int16_t>(events)});
-      handlers.push_back(handlers_.at(descriptor).get());
-    }
-    if (descriptors.empty() || poll(descriptors.data(), descriptors.size(), 0) <= 0) return;
-  }
-  for (size_t index = 0; index < handlers.size() && !is_stopped_; ++index) {
-    const uint32_t events = descriptors[index].revents & (POLLIN | POLLOUT);
-    if (events != 0) (*handlers[index])(events);
   }
 }
 

@@ -36,14 +36,12 @@ class EventLoop {
 
   // These two are thread-safe. They replace the epoll events and the handler of `descriptor`. The
   // previous handler may still be called once, for an event that the loop has already received.
-  // Ready descriptors take turns, except that an urgent one is handled in every round.
-  Status watch_descriptor(int descriptor, uint32_t events, Handler handler, bool is_urgent = false);
+  Status watch_descriptor(int descriptor, uint32_t events, Handler handler);
   // Must precede the closing of `descriptor`, unless the loop has stopped.
   void unwatch_descriptor(int descriptor);
 
  private:
   void run_rounds();
-  void handle_urgent_descriptors();
   // Returns false if no task was pending. The next post_task() then ends epoll_wait().
   bool run_posted_tasks();
   void interrupt_wait();
@@ -56,7 +54,6 @@ class EventLoop {
   std::mutex mutex_;
   std::deque<Task> posted_tasks_;
   absl::flat_hash_map<int, std::unique_ptr<Handler>> handlers_;
-  absl::flat_hash_map<int, uint32_t> urgent_events_;  // The watched ones, by descriptor.
 
   std::deque<Task> running_tasks_;  // Only for the loop's thread.
   std::thread thread_;

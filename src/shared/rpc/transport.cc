@@ -243,8 +243,7 @@ class TcpTransport final : public Transport,
       const Entry* entry = find_entry(id);
       if (entry == nullptr) return;
       const Connection& connection = *own->socket.connection;
-      if (entry->pool_entry == own && (connection.is_established() || connection.is_closed()))
-        return;
+      if (entry->pool_entry == own && (connection.is_established() || connection.is_closed())) return;
       if (entry->pool_entry != pool_.select_carrier(key, own) || connection.is_closed()) {
         return dispatch_failure(id, {ECONNRESET, "the requests move to another socket"});
       }

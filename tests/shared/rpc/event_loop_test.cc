@@ -48,26 +48,6 @@ TEST(EventLoopTest, EndlessTasksAndAReadyDescriptorTakeTurns) {
   EXPECT_GT(task_counts.pop_value(), first_count);
 }
 
-TEST(EventLoopTest, UrgentDescriptorIsHandledInEveryRound) {
-  std::vector<FileDescriptor> descriptors(600);
-  std::ranges::generate(descriptors, open_readable_descriptor);
-  BlockingQueue<int> waited_counts;
-  int handled_count = 0;
-  EventLoop loop("test");
-  const auto count_event = [&](uint32_t /*events*/) { ++handled_count; };
-  const auto report_wait = [&](uint32_t /*events*/) {
-    waited_counts.push_value(std::exchange(handled_count, 0));
-  };
-  loop.post_task([&] {
-    for (const FileDescriptor& descriptor : descriptors) {
-      EXPECT_TRUE(loop.watch_descriptor(descriptor.get(), EPOLLIN, count_event));
-    }
-    EXPECT_TRUE(loop.watch_descriptor(descriptors.back().get(), EPOLLIN, report_wait,
-                                      /*is_urgent=*/true));
-  });
-  for (int round = 0; round < 10; ++round) EXPECT_LE(waited_counts.pop_value(), 128);
-}
-
 TEST(EventLoopTest, UnwatchedHandlerOutlivesItsRoundOnly) {
   const std::array descriptors{open_readable_descriptor(), open_readable_descriptor()};
   BlockingQueue<int> final_counts;
