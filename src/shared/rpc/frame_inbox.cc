@@ -19,28 +19,36 @@ void FrameInbox::stop() {
 }
 
 void FrameInbox::add_frames(std::vector<ReceivedFrame> frames) {
-  if (frames_.empty() && !frames.empty()) loop_.post_task([this] { submit_frames(); });
+  if (events_.empty() && !frames.empty()) loop_.post_task([this] { submit_events(); });
   for (ReceivedFrame& received : frames) {
     payload_bytes_ += received.frame.payload.size();
-    frames_.push_back(std::move(received));
+    events_.emplace_back(std::move(received));
   }
-  if (payload_bytes_ >= kMaxInboxBytes) submit_frames();
+  if (payload_bytes_ >= kMaxInboxBytes) submit_events();
 }
 
 void FrameInbox::add_failure(ConnectionId connection, const Error& reason) {
-  submit_frames();
-  runtime_.submit_exclusive([&receiver = receiver_, connection, reason] {
+  add_task([&receiver = receiver_, connection, reason] {
     receiver.dispatch_failure(connection, reason);
   });
 }
 
-void FrameInbox::submit_frames() {
-  if (frames_.empty()) return;
+void FrameInbox::add_task(Task task) {
+  if (events_.empty()) loop_.post_task([this] { submit_events(); });
+  events_.emplace_back(std::move(task));
+}
+
+void FrameInbox::submit_events() {
+  if (events_.empty()) return;
   payload_bytes_ = 0;
   runtime_.submit_exclusive(
-      [&runtime = runtime_, &receiver = receiver_, frames = std::exchange(frames_, {})]() mutable {
-        for (ReceivedFrame& frame : frames) {
-          dispatch_frame(std::move(frame), receiver);
+      [&runtime = runtime_, &receiver = receiver_, events = std::exchange(events_, {})]() mutable {
+        for (auto& event : events) {
+          if (auto* frame = std::get_if<ReceivedFrame>(&event)) {
+            dispatch_frame(std::move(*frame), receiver);
+          } else {
+            runtime.run_unless_stopped(std::get<Task>(std::move(event)));
+          }
           runtime.run_deferred_tasks();
         }
       });

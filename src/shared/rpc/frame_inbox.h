@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <variant>
 #include <vector>
 
 #include "shared/rpc/frame.h"
@@ -35,21 +36,25 @@ class alignas(64) FrameInbox {
   // These are only for the loop's thread.
   void add_frames(std::vector<ReceivedFrame> frames);
   void add_failure(ConnectionId connection, const Error& reason);
+  // Runs `task` in order with the frames. It is only destroyed if the runtime has stopped.
+  void add_task(Task task);
 
   // These are thread-safe. After stop(), which must precede the loop's destruction, tasks are
   // dropped.
   [[nodiscard]] bool is_on_loop(const EventLoop& loop) const { return &loop == &loop_; }
   void post_task(Task task);
   void stop();
+  // Requires that the loop has stopped. A task may own this inbox through its channel.
+  void discard_events() { events_.clear(); }
 
  private:
-  void submit_frames();
+  void submit_events();
   static void dispatch_frame(ReceivedFrame received, Receiver& receiver);
 
   EventLoop& loop_;
   ThreadedRuntime& runtime_;
   Receiver& receiver_;
-  std::vector<ReceivedFrame> frames_;
+  std::vector<std::variant<ReceivedFrame, Task>> events_;
   size_t payload_bytes_ = 0;
   std::mutex stop_mutex_;
   bool is_stopped_ = false;

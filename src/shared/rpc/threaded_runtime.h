@@ -48,13 +48,14 @@ class ThreadedRuntime final : public Runtime {
   void halt() { is_stopped_ = true; }
   // Waits for the running task. No task runs afterwards.
   void stop();
+  // Requires the lock.
+  void run_unless_stopped(Task task) const;
 
  private:
   using TimerKey = std::pair<TimePoint, TimerId>;
 
   void run_and_unlock(std::unique_lock<std::mutex> lock, Task task, Output output);
   void run_submitted_tasks();
-  void run_unless_stopped(Task task) const;
   void check_lock_is_held() const;
   void run_due_timers();
   void set_deadline(TimePoint deadline);

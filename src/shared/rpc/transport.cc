@@ -1,5 +1,7 @@
 #include "shared/rpc/transport.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 
 #include "shared/common/address.h"
@@ -101,6 +103,7 @@ class TcpTransport final : public Transport,
     remove_endpoints();
     for (const auto& [loop, inbox] : inboxes_) inbox->stop();
     loops_.stop();
+    for (const auto& [loop, inbox] : inboxes_) inbox->discard_events();
     own_listeners_.close_sockets();
     std::vector<Socket> sockets = pool_.take_all_sockets();
     for (const auto& [id, entry] : std::exchange(connections_, {})) {
@@ -243,7 +246,8 @@ class TcpTransport final : public Transport,
       const Entry* entry = find_entry(id);
       if (entry == nullptr) return;
       const Connection& connection = *own->socket.connection;
-      if (entry->pool_entry == own && (connection.is_established() || connection.is_closed())) return;
+      if (entry->pool_entry == own && (connection.is_established() || connection.is_closed()))
+        return;
       if (entry->pool_entry != pool_.select_carrier(key, own) || connection.is_closed()) {
         return dispatch_failure(id, {ECONNRESET, "the requests move to another socket"});
       }
@@ -311,8 +315,12 @@ class TcpTransport final : public Transport,
                       .handler = &handler,
                       .peer = PeerIdentity{socket.parameters.peer_certificate,
                                            get_peer_address(socket.socket.get())}};
-    if (add_accepted_entry(entry, socket.parameters.peer_role))
-      connection->start(std::move(socket));
+    bool is_added = false;  // Stays false after halt().
+    run_exclusive([&] {
+      add_accepted_entry(entry, socket.parameters.peer_role);
+      is_added = true;
+    });
+    if (is_added) connection->start(std::move(socket));
   }
 
   // Runs on the thread of the connection's loop, which must not wait for the runtime lock.
@@ -323,31 +331,32 @@ class TcpTransport final : public Transport,
     if (loop == nullptr) loop = &loops_.select_loop(parameters.traffic_class, parameters.peer_role);
     auto channel = std::make_shared<Channel>(allocate_connection_id(), number, connection,
                                              inboxes_.at(loop), /*grants_credit=*/true);
+    // A new primary gets a channel from every client, so they must share acquisitions of the lock.
     loop->post_task(
-        [this, &handler, channel, weak_connection = std::weak_ptr(connection),
+        [this, &handler, &inbox = *inboxes_.at(loop), channel,
+         weak_connection = std::weak_ptr(connection),
          peer = PeerIdentity{parameters.peer_certificate, connection->get_peer_address()},
          role = parameters.peer_role] {
           const auto connection = weak_connection.lock();
           if (!connection) return;
           std::ignore = channel->set_paused(false);
-          if (add_accepted_entry({{connection}, channel, &handler, nullptr, peer}, role)) {
-            return channel->resume_delivery();
-          }
-          connection->request_channel_close(channel);
-          connection->wake_loop();
+          absl::Cleanup close_after_halt = [connection, channel] {
+            connection->request_channel_close(channel);
+            connection->wake_loop();
+          };
+          inbox.add_task([this, entry = Entry{{connection}, channel, &handler, nullptr, peer}, role,
+                          close_after_halt = std::move(close_after_halt)]() mutable {
+            std::move(close_after_halt).Cancel();
+            add_accepted_entry(entry, role);
+          });
+          channel->resume_delivery();
         });
     return channel;
   }
 
-  // Returns false after halt().
-  bool add_accepted_entry(const Entry& entry, Role peer_role) {
-    bool is_added = false;
-    run_exclusive([&] {
-      is_added = true;
-      connections_.emplace(entry.channel->get_id(), entry);
-      entry.handler->handle_accept(entry.channel->get_id(), peer_role);
-    });
-    return is_added;
+  void add_accepted_entry(const Entry& entry, Role peer_role) {
+    connections_.emplace(entry.channel->get_id(), entry);
+    entry.handler->handle_accept(entry.channel->get_id(), peer_role);
   }
 
   void schedule_reload() {

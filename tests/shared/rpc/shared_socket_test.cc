@@ -231,6 +231,48 @@ TEST_P(SharedSocketTest, FragmentsShareNoThreadWithRequestsOrPeers) {
   disk.stop();
 }
 
+class ChannelStormTest : public CertificateFixture {
+ protected:
+  TestNode client{make_options(Role::kClient)};
+};
+
+// On a busy machine, each acquisition of the lock can cost a turn of the scheduler.
+TEST_F(ChannelStormTest, ChannelsThatOpenAndCloseTogetherShareTheLock) {
+  constexpr int kChannelCount = 100;
+  struct AcquisitionCounter : ConnectionHandler {
+    explicit AcquisitionCounter(Transport& owner) : transport(owner) {}
+    void count_acquisition() {
+      if (std::exchange(is_counted, true)) return;
+      ++count;
+      transport.defer_output([this] { is_counted = false; });
+    }
+    void handle_accept(ConnectionId /*connection*/, Role /*role*/) override { count_acquisition(); }
+    void handle_message(ReceivedMessage /*message*/) override {}
+    void handle_close(ConnectionId /*connection*/, const Error& /*reason*/) override {
+      count_acquisition();
+      counts.push_value(count);
+    }
+    Transport& transport;
+    bool is_counted = false;
+    int count = 0;
+    BlockingQueue<int> counts;
+  };
+  TestNode single_disk_server(make_options(Role::kServer));
+  const std::string endpoint = single_disk_server.reserve_address();
+  Transport& disk = *single_disk_server.transport;
+  AcquisitionCounter counter(disk);
+  disk.run_exclusive([&] { EXPECT_TRUE(disk.listen(endpoint, counter)); });
+  client.transport->run_exclusive([&] {
+    for (int index = 0; index < kChannelCount; ++index) {
+      client.transport->close(
+          client.transport->connect(endpoint, Role::kServer, kRequests, client));
+    }
+  });
+  for (int index = 1; index < kChannelCount; ++index) counter.counts.pop_value();
+  EXPECT_LT(counter.counts.pop_value(), kChannelCount / 4);
+  disk.stop();
+}
+
 // The client connects through a listening socket whose backlog the test serves.
 class LateHandshakeTest : public SharedSocketTest {
  protected:

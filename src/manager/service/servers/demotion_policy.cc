@@ -115,8 +115,8 @@ void DemotionPolicy::demote_slow_targets(TimePoint now) {
   }
 }
 
-bool DemotionPolicy::may_demote(const wire::Target& target, const SlownessDetector::Verdict& verdict,
-                                TimePoint now) const {
+bool DemotionPolicy::may_demote(const wire::Target& target,
+                                const SlownessDetector::Verdict& verdict, TimePoint now) const {
   const bool is_urgent = verdict.is_unfit_for_commits || verdict.is_far_behind;
   const bool is_settling = now < last_demotion_time_ + kSettlingTime && SEAMFS_RULE("P10.settling");
   return (is_urgent || verdict.is_stalled || !is_settling) &&

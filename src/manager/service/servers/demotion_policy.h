@@ -45,8 +45,8 @@ class DemotionPolicy {
     std::optional<uint64_t> stalled_incarnation;
   };
 
-  [[nodiscard]] bool may_demote(const wire::Target& target, const SlownessDetector::Verdict& verdict,
-                                TimePoint now) const;
+  [[nodiscard]] bool may_demote(const wire::Target& target,
+                                const SlownessDetector::Verdict& verdict, TimePoint now) const;
   // Returns true if the measured delays may result from a repair of stripes.
   bool track_repair(TimePoint now);
   [[nodiscard]] bool needs_replacement(TargetId id, const SlownessDetector::Verdict& verdict,

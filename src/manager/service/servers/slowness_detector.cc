@@ -126,7 +126,8 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
   // Writers keep the queue of a slow target short.
   const bool has_load = own.average_write_rate >= kMinLoadedRate;
   const bool is_throttled =
-      has_load && (find_cause(own) == Slowness::DISK || own.delay > kNoiseDelayRatio * median_.delay) &&
+      has_load &&
+      (find_cause(own) == Slowness::DISK || own.delay > kNoiseDelayRatio * median_.delay) &&
       own.write_rate < kThrottledRateShare * target.peak_write_rate;
   const bool is_noise = (std::max(own.delay, own.group_delay) < kNoiseDelay && !is_throttled) ||
                         (median_.pause > kToleratedDelay &&
@@ -159,14 +160,14 @@ std::optional<SlownessDetector::Verdict> SlownessDetector::assess_target(
   // Writers keep the queue of a slow link short, so that it is never late for long.
   const Duration max_ordinary_delay =
       std::max(kMinDemotedLag, kOutlierDelayRatio * median_average_delay_);
-  target.lag_score = advance_score(target.lag_score, has_load && target.average_delay > max_ordinary_delay,
-                                   elapsed, kLagDetectionTime);
-  const bool is_lagging =
-      target.lag_score == kLagDetectionTime && own.delay > max_ordinary_delay &&
-      own.delay < kNoiseDelay && target.score < kSlowStallTime &&
-      2 * own.disk_speed >= median_.disk_speed && median_average_delay_ > 0s &&
-      median_.pause <= kToleratedDelay &&
-      own.average_write_rate < kLaggingRateShare * target.peak_write_rate;
+  target.lag_score =
+      advance_score(target.lag_score, has_load && target.average_delay > max_ordinary_delay,
+                    elapsed, kLagDetectionTime);
+  const bool is_lagging = target.lag_score == kLagDetectionTime && own.delay > max_ordinary_delay &&
+                          own.delay < kNoiseDelay && target.score < kSlowStallTime &&
+                          2 * own.disk_speed >= median_.disk_speed && median_average_delay_ > 0s &&
+                          median_.pause <= kToleratedDelay &&
+                          own.average_write_rate < kLaggingRateShare * target.peak_write_rate;
   if (!is_sustained && !is_stalled && !is_lagging) return std::nullopt;
   Slowness slowness = make_slowness(own.delay, median_.delay);
   slowness.set_resource(static_cast<Resource>(std::ranges::max_element(target.delay_sums) -
