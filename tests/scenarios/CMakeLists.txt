@@ -11,6 +11,8 @@ seamfs_add_rule_test(M9.earlier_name scenario_test
                      HardLinkTest.PermanentRemovalOfTheLastNameKeepsAnEarlierOneRestorable)
 seamfs_add_rule_test(M7.restore scenario_test
                      TrashProofTest.RestoreWaitsUntilTwoServersHaveStoredItsRevision)
+seamfs_add_rule_test(M7.restored_mark scenario_test
+                     TrashProofTest.RecoveryFromALaggingBackupRevivesOnlyTheRestoredFile)
 seamfs_add_rule_test(M8.empty scenario_test EmptyFileClaimTest.FalseClaimIsRefused)
 seamfs_add_rule_test(M9.witnesses scenario_test
                      TrashProofTest.RestoredFileSurvivesAnOldStoreWithHalfOfTheServers)
@@ -67,6 +69,10 @@ seamfs_add_rule_test(repair.partial_sums scenario_test
                      RepairCostTest.NoServerReceivesMoreThanOneFragmentForARebuild)
 seamfs_add_rule_test(repair.fastest_holders scenario_test
                      RepairLinkTest.SlowHolderIsLeftOutOfTheChains)
+seamfs_add_rule_test(repair.writer_utilization scenario_test
+                     PacedSurveyTest.RepairUsesTheIdleTimeOfWritersAndGrowsWithTheCluster)
+seamfs_add_rule_test(repair.completion_limit scenario_test
+                     UnevenFleetTest.SlowDeletionsOfDuplicatesDelayNoCompletion)
 seamfs_add_rule_test(repair.file_digests scenario_test
                      RepairCostTest.RestartListsNoFragmentOfACompleteFile)
 seamfs_add_rule_test(repair.reported_indexes scenario_test
@@ -157,6 +163,12 @@ seamfs_add_rule_test(L7.unlisted scenario_test
 seamfs_add_rule_test(R1.fourth_member scenario_test
                      StopModes/DoubleFailureTest.LossOfTwoMembersStallsForLessThanTwoSecondsAndAwaitsNoCopy/0)
 seamfs_add_rule_test(S6.narrow scenario_test SmallWriteTest.NarrowStripesAreMerged)
+seamfs_add_rule_test(C5.extension scenario_test
+                     SlowWriterTest.FlushesTwicePerFsyncBesideAWaitingReader)
+seamfs_add_rule_test(C5.poll scenario_test SlowWriterTest.PollsWaitForTheBatch)
+seamfs_add_rule_test(C5.queue scenario_test SlowWriterTest.PollBehindAnotherWaitsForOnlyOneBatch)
+seamfs_add_rule_test(C5.release scenario_test SlowWriterTest.SerialReaderPrefetchesEachBatch)
+seamfs_add_rule_test(C5.backoff scenario_test SlowWriterTest.WriterThatWaitsForItsReaderKeepsItsRate)
 seamfs_add_rule_test(S6.scan scenario_test SmallWriteTest.NewPrimaryConvertsTheBytesOfItsPredecessor)
 seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareStripes)
 seamfs_add_rule_test(S10.idle scenario_test
