@@ -233,7 +233,7 @@ The primary and a backup of one group were killed at the same instant, after 160
 | Half of the reader machines, 90% and the last had finished, s | 63, 71, 87 | 66, 77; two were stopped unfinished |
 
 17 GB/s are above what these readers' links carry, and the busiest links carry more than the alternative aim of 0.7. The writers do not wait for the readers, though, so their own limit is the servers:
-those received 0.6 of their raw rate and sent 0.5, and a stripe waits for the slower ones among them, whose links were at 0.8 to 0.9. The cause of the longest fsyncs is not traced; their time was in the commit.
+those received 0.6 of their raw rate and sent 0.5, and a stripe waits for the slower ones among them, whose links were at 0.8 to 0.9. The longest fsyncs were in the commit, and [a later trace](../decisions/slowest-requests.md) found demotions behind such delays.
 
 **Status raised a false alarm in all three runs.** Without any fault it counted up to 119,000 stripes that "await repair", although the servers rebuilt almost nothing: no byte before the kills or with 1,000 writers, and at most 38 MB each with 2,000.
 [Those stripes had duplicates](../bugs/stripes/duplicates-counted-as-missing.md).
