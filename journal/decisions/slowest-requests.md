@@ -7,7 +7,7 @@ With 2,000 unpaced writers [the longest fsync took 8.5 s](../measurements/where-
 A temporary patch logged each request above 500 ms with its stages, each slow handshake, and each demotion and change of primary.
 
 **Question for one machine: what does a change of primary cost?** 32 vCPUs, 48 servers on tmpfs, 600 writers at 900 MB/s, one run. A primary was paused for 0.7 s.
-Within 7 s, seven more servers were demoted, all of them primaries, and three for 59 to 75 ms. In four handovers commits took 1.6 to 2.7 s, as long as their clients' handshakes.
+Within 7 s, seven more servers were demoted, all of them primaries, five for delays of 59 to 80 ms. Commits took up to 2.7 s, as long as their clients' handshakes.
 
 1. A demotion moves a group to a server that has no socket for requests from any client.
 2. All clients connect at once. A handshake costs the server 1.2 to 1.5 ms, on one thread with nice 5. That is 3 core-seconds for 2,100 clients. Commits wait for their own handshake, and lease grants for the last one.
@@ -45,7 +45,7 @@ A second run of the old version is void, because 15 writer machines started befo
   and each took the runtime lock by itself. A burst now shares one acquisition. **That is inferred from the trace, and its gain is not measured.**
 - A handover closes the stripes in flight (S5), so they are written again. A stripe's p99 was 0.8 s.
 - A primary with half of its CPU stolen delayed fsync by 2.2 to 2.5 s before its demotion. The time for which requests wait in its sockets is in no delay that the manager sees.
-- Without any handover, the longest fsync of each second took 1.0 to 2.1 s at this load.
+- Without any handover, the longest fsync of each second took 1.0 to 2.1 s at this load, and 2.3 to 2.6 s at the start.
 
 ## Demotion
 
