@@ -23,6 +23,11 @@ TEST_F(SessionTest, RefusesExpiringSessionAndRegrantsOnlyAfterItsEnd) {
 
   set_session_state(first, wire::Session::ENDED);
   EXPECT_EQ(second.get_error(lease), 0);
+  // The lock request has waited, so its client gets a probe first.
+  EXPECT_EQ(second.get_error(lock), kPending);
+  ASSERT_FALSE(second.callbacks.empty());
+  EXPECT_FALSE(second.callbacks.front().has_range());
+  second.reply_to_callback(0);
   EXPECT_EQ(second.get_error(lock), 0);
   EXPECT_EQ(third.get_bytes(read), "");
   first.connect();
