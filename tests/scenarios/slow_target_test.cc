@@ -324,7 +324,7 @@ TEST_F(SlowTargetTest, SuccessorThatIsLateAfterItsTakeoverKeepsItsGroups) {
   const TargetId successor = cluster->get_map().groups.at(group).primary();
   ASSERT_NE(successor, kVictim);
   // As when it serves the handshakes and reports of thousands of clients.
-  for (int round = 0; round < 24; ++round) {
+  for (int round = 0; round < 33; ++round) {
     cluster->get_server_node(successor).pause();
     run_survey(130ms);
     cluster->get_server_node(successor).resume();
