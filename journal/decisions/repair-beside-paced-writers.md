@@ -81,7 +81,7 @@ The shares, a cap of 16 tasks, a baseline from rebuilds alone and a faster start
 | 1.5 times the unqueued time, as before | Sets that overlap see the same delays, so the one with the highest baseline displaces the others: 2.5 to 30 tasks on 41 servers |
 | Tasks times the seconds of a transfer, at most 0.4, without a baseline (6ca2e6c2) | Equal for all sets. On saturated simulated links it ran 9 tasks where 3 give the same rate, and fsync's p99 was 2.3 times the healthy one. The promise is 2 |
 | The same, with a slowdown of at most 1.4 or 1.3 | 2.3 and 2.1 times |
-| 2.5 queued tasks, at most 16 in all (kept) | 1.9 times |
+| 2.5 queued tasks, at most 16 in all (kept) | 1.9 times, in a repair of 3 s that includes its start. Without any allowance for queues it was 1.3, at the same rate |
 
 ## What stands in the way
 
@@ -93,3 +93,4 @@ Not changed:
 - Balancing runs at least one task in each set, also beside a repair, and most of its tasks find nothing to move: 10,000 a second for 260 MB/s. Slowing it could fill the disks of an 85% full cluster unevenly.
 - A completion lists all 20 members to delete one duplicate.
 - A writer that computes between its fsyncs has idle time too, but loses rate when they take longer. Only the limit of 1.6 protects it.
+- With seeds 2, 4 and 5 instead of the test's 1, the p99 of `RepairUsesWhatTheSurveyLeavesOfTheLinks` was 3 times the healthy one, with and without an allowance for queues. The cause is not traced.
