@@ -237,3 +237,11 @@ those received 0.6 of their raw rate and sent 0.5, and a stripe waits for the sl
 
 **Status raised a false alarm in all three runs.** Without any fault it counted up to 119,000 stripes that "await repair", although the servers rebuilt almost nothing: no byte before the kills or with 1,000 writers, and at most 38 MB each with 2,000.
 [Those stripes had duplicates](../bugs/stripes/duplicates-counted-as-missing.md).
+
+## f475c8bd: the brief and the peak after the changes to repair, handovers and demotion
+
+Questions that need the full size, for the same reasons:
+
+1. Does the 2 TB survey, paced at 6.6 GB/s, save 6 GB/s in every 10 s while two servers of one group are lost and repaired? Do the readers with sufficient links stay within 3 s?
+2. Does [the new repair](../decisions/repair-beside-paced-writers.md) reach 800 MB/s beside it, and does the repaired file verify after a kill of every process?
+3. What is the longest fsync of 2,000 unpaced writers after [the changes to handovers](../decisions/slowest-requests.md)?
