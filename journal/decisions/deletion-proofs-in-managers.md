@@ -49,7 +49,7 @@ which positive proof permits it, and what happens if that proof is unreadable, a
 |---|---|---|
 | etcd's contents | The manager refuses to serve, an operator runs `recover`, and the source is the newest intact one with the disks' key | Without a source it fails. **A missing member of a group**, diverged disks or a conflicting file need `--accept-loss`. **An unidentified disk fails it**, and that flag helps only if no disk has a map |
 | An inode of the source | A tombstone on a disk with the key | **If the logs that could have it are damaged, the file fails with `EIO`** |
-| The source's trash entries | Their files get names in `lost+found` | **They stay if the source or the newest map has every restore**. [Details](../bugs/metadata/recovery-revives-the-trash.md) |
+| The source's trash entries | Their files get names in `lost+found` | **They stay if the source has every restore**. [Details](../bugs/metadata/recovery-revives-the-trash.md) |
 | Sessions | The source may lack a change, and the servers have stopped serving for a session timeout | It waits |
 
 ## The etcd supervisor

@@ -15,8 +15,6 @@ seamfs_add_rule_test(M9.earlier_name scenario_test
                      HardLinkTest.PermanentRemovalOfTheLastNameKeepsAnEarlierOneRestorable)
 seamfs_add_rule_test(M7.restore scenario_test
                      TrashProofTest.RestoreWaitsUntilTwoServersHaveStoredItsRevision)
-seamfs_add_rule_test(M7.restored_mark scenario_test
-                     TrashProofTest.RecoveryFromALaggingBackupRevivesOnlyTheRestoredFile)
 seamfs_add_rule_test(M8.empty scenario_test EmptyFileClaimTest.FalseClaimIsRefused)
 seamfs_add_rule_test(M9.witnesses scenario_test
                      TrashProofTest.RestoredFileSurvivesAnOldStoreWithHalfOfTheServers)

@@ -329,7 +329,6 @@ TEST_F(HardLinkTest, RecoveryFromAnOldBackupCountsTheRemainingNames) {
   ASSERT_OK(remove_entry("trashed"));
   ASSERT_OK(remove_entry("trashed-2"));
   const std::string backup = get_backup();
-  ASSERT_OK(restore_entry(list_trash().at(0)));
   for (const std::string name : {"kept", "deleted"}) {
     ASSERT_OK(start_call<void>(&Client::remove, directory, name, false).wait_for_result());
   }
@@ -345,7 +344,6 @@ TEST_F(HardLinkTest, RecoveryFromAnOldBackupCountsTheRemainingNames) {
   EXPECT_EQ(get_inode(deleted).link_count(), 1);
   ASSERT_OK(verify_found_file(fmt::format("{}-deleted", deleted)));
   ASSERT_OK(verify_found_file(fmt::format("{}-trashed-2", trashed)));
-  EXPECT_TRUE(list_trash().empty());
   ASSERT_OK(remove_entry("lost+found", true));
 }
 

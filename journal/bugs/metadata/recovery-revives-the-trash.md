@@ -9,13 +9,12 @@
 - **Tests.** `TrashProofTest.RecoveryWithoutOneServerKeepsTheTrash`, `RestoreWaitsUntilTwoServersHaveStoredItsRevision`, `RecoveryThatLacksARestoreReportsTheRevivedFile`.
 - **Cost.** A restore waits for a second disk.
 
-## The same with a backup that lags
+## Still open with a backup that lags
 
 - **Found by** the tester's script, which still showed the bug in one run of three.
-- **Cause.** The backup follows changes that nobody waits for by up to 100 ms, such as the end of a session. Any such revision on a disk counted as a possible restore, so a busy cluster would nearly always move its trash.
-- **Fix.** A restore is acknowledged once two servers have saved the map that clears the file's mark, and the holders of the backup save it at once. With at most one server missing or damaged, the newest map then
-  shows which files were restored, and only those move. The others get a new retention period, because the lost history may have restored and deleted them again.
-- **Rejected.** Waiting for two copies of the backup: restores would wait for each new scan, and a recovery cannot tell a damaged end of a backup from one that was never written.
-- **Limit.** A file that stayed in the trash through one inexact recovery moves in a second one whose backup lags.
-- **Tests.** `RecoveryFromALaggingBackupRevivesOnlyTheRestoredFile` and `DamagedMapCountsAsAMissingRecordOfARestore`.
-- **Cost.** A restore waits for a write of `metadata/state` on two servers, and so do the changes of the namespace that follow it.
+- **Cause.** The backup follows changes that nobody waits for by up to 100 ms, such as the end of a session. Any such revision on a disk counts as a possible restore, so a busy cluster will usually move its trash.
+- **Failed attempt.** In 5db09f9b a restore was acknowledged once two servers had saved the map that clears the file's mark, so that only restored files moved. The script then passed 6 runs of 6.
+  But a tester (a model) filled the disks with another program's files. No server could then save its map, and one restore blocked every later change of the namespace. That is worse than files in `lost+found`, so the commit was reverted.
+- **What a fix needs.** A record of the restore that takes no new space: a preallocated `metadata/state`, or the last restore's revision in the log's frames, beside the seen revision.
+- **Rejected.** Waiting for two copies of the backup. That needs space too, and a recovery cannot tell a damaged end of a backup from one that was never written.
+- **Test.** `TrashProofTest.RecoveryFromALaggingBackupKeepsTheTrash` is expected to fail.

@@ -8,6 +8,7 @@ A named test is a strict expected failure, unless its limit is stated. The other
 
 | Trigger | Effect | Test |
 |---|---|---|
+| `recover` uses a backup that lacks any revision | The whole trash moves to `lost+found` | `RecoveryFromALaggingBackupKeepsTheTrash` |
 | A daemon thread stays in a call of a `TextIOWrapper` at the exit, or during `Client.close()` | Its text is lost, or unsaved when the wrapper is `closed`. The text is then only on the thread's C stack | `test_exit_saves_the_text_that_a_slow_daemon_thread_holds`, `test_wrapper_is_closed_only_after_an_overlapping_flush` |
 | Ctrl-C during the append of nested buffers | It is repeated | `test_interrupted_append_of_nested_buffers_is_stored_once` |
 | A write is killed behind another blocked write of its mount and file | It ends only with that one. It waits for the kernel's inode lock, which no signal interrupts, and which extending writes and appends take even with `FOPEN_PARALLEL_DIRECT_WRITES` | `test_killed_write_ends_behind_a_blocked_write`, not strict |

@@ -162,12 +162,7 @@ void ControlState::respond_after_any_backup(Caller caller, wire::ManagerResponse
 }
 
 void ControlState::record_restore() {
-  // Servers save the map at once for a cleared mark. A repeat or a further name clears none.
-  wire::MapUpdate change;
-  wire::InodeMark& mark = *change.add_inode_marks();
-  mark.set_kind(wire::InodeMark::TRASHED);
-  mark.set_is_cleared(true);
-  change_map(std::move(change));
+  mark_changed();
   if (SEAMFS_RULE("M7.restore")) last_restore_revision_ = get_next_revision();
 }
 

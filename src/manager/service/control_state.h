@@ -124,11 +124,11 @@ class ControlState {
   [[nodiscard]] bool awaits_any_backup() const { return !responses_after_any_backup_.empty(); }
   // No second server runs, and a disk has stored `revision`.
   void confirm_single_backup(Revision revision);
-  // Makes the open batch's responses also wait until two servers have saved its map, so that a
-  // recovery without one server can tell which files were restored.
+  // Makes the open batch's responses also wait until two servers have stored its revision, so that
+  // a recovery without one server can tell that its source has every restore.
   void record_restore();
   // A recovery will have the changes up to `revision`, or know that it lacks some. Two servers have
-  // saved the map of `redundant_revision`.
+  // stored `redundant_revision`.
   void confirm_backup(Revision revision, Revision redundant_revision);
   // Returns the newest revision for which a response waits, or 0.
   [[nodiscard]] Revision get_awaited_backup_revision() const;

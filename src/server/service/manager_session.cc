@@ -35,10 +35,6 @@ MapChange describe_update(const ClusterMap& map, const wire::MapUpdate& update) 
   return change;
 }
 
-bool is_restore(const wire::InodeMark& mark) {
-  return mark.kind() == wire::InodeMark::TRASHED && mark.is_cleared();
-}
-
 }  // namespace
 
 void ManagerSession::start() {
@@ -53,7 +49,6 @@ void ManagerSession::send_heartbeat() {
   report.set_applied_revision(map_.revision);
   report.set_seen_revision(store_.get_seen_revision());
   report.set_durable_seen_revision(store_.get_durable_seen_revision());
-  report.set_saved_map_revision(metadata_replica_.get_durable_revision());
   report.set_revision_key(metadata_replica_.get_revision_key());
   report.set_has_unidentified_data(metadata_replica_.has_unidentified_data());
   if (map_.revision == 0) {
@@ -155,11 +150,6 @@ void ManagerSession::save_map(const wire::MapUpdate& update, const RangeSet& del
              !update.truncations().empty() || !update.authorizations().empty() ||
              !update.revoked_certificates().empty() || has_file_changes(update)) {
     metadata_replica_.save_state(nullptr);
-  }
-  // A restore waits for two such reports (M7). The other servers send theirs periodically.
-  if (metadata_replica_.holds_backup() && std::ranges::any_of(update.inode_marks(), is_restore) &&
-      SEAMFS_RULE("M7.restored_mark")) {
-    metadata_replica_.save_map_now(map_.revision, [this] { send_heartbeat(); });
   }
 }
 

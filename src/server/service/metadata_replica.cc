@@ -117,12 +117,7 @@ void MetadataReplica::write_state() {
   log_->save_state(
       make_counters(), [this, revision = map_.revision,
                         waiters = std::exchange(save_waiters_, {})](const Status& status) mutable {
-        if (status) {
-          durable_revision_ = revision;
-        } else if (durable_revision_ == saved_revision_) {  // Only the first failure of a series.
-          spdlog::warn("cannot save the map: {}", status.error().message);
-        }
-        is_save_due_ |= !status;  // A restore may wait for it.
+        if (!status) spdlog::warn("cannot save the map: {}", status.error().message);
         saved_revision_ = revision;
         is_saving_ = false;
         is_pausing_ = true;
@@ -142,7 +137,6 @@ void MetadataReplica::handle_command(const wire::DiskCommand& command) {
   switch (command.body_case()) {
     case wire::DiskCommand::kWriteBackup:
       store_.raise_seen_revision(command.write_backup().revision());
-      has_received_backup_ = true;
       backup_writes_.push_back(command);
       if (backup_writes_.size() == 1) start_backup_write();
       return;

@@ -37,10 +37,6 @@ class MetadataReplica {
   [[nodiscard]] bool has_saved_map(Revision revision) const { return saved_revision_ >= revision; }
   // Saves the map without the pause between writes. `on_saved` runs once has_saved_map(revision).
   void save_map_now(Revision revision, Task on_saved);
-  // Returns the revision of the last map whose save has succeeded in this process.
-  [[nodiscard]] Revision get_durable_revision() const { return durable_revision_; }
-  // True if this process has received a backup, as only a few disks of a cluster have.
-  [[nodiscard]] bool holds_backup() const { return has_received_backup_; }
   void handle_grant(const wire::ServerGrant& grant);
   // Saves no map until the next grant, which may have the revision key of another store.
   void discard_grant() { grant_.Clear(); }
@@ -83,7 +79,6 @@ class MetadataReplica {
   bool is_saving_ = false;
   bool is_pausing_ = false;  // After a write.
   Revision saved_revision_ = 0;
-  Revision durable_revision_ = 0;
   std::multimap<Revision, Task> revision_waiters_;
   std::vector<Task> save_waiters_;
   Timer save_timer_;
@@ -91,7 +86,6 @@ class MetadataReplica {
   // A manager can append only to the backups that it began during this process's lifetime.
   BackupFile current_backup_;
   BackupFile unfinished_backup_;
-  bool has_received_backup_ = false;
   std::deque<wire::DiskCommand> backup_writes_;  // The first is in progress.
 };
 

@@ -217,21 +217,9 @@ bool is_image_exact(const DiskInventory& inventory, const MetadataImage& image) 
   return !may_lack_witness(inventory, image) && has_seen_revisions(inventory, image);
 }
 
-RestoreRecord find_restore_record(const DiskInventory& inventory, const MetadataImage& image) {
-  auto missing_disks = list_missing_witnesses(inventory, image);
-  if (may_hide_changes(missing_disks)) return RestoreRecord::kNone;
-  if (has_seen_revisions(inventory, image)) return RestoreRecord::kImage;
-  for (const auto& [id, entry] : inventory.disks) {
-    const wire::DiskDescription& description = entry.description;
-    if (description.is_state_damaged() || description.state().map().groups().empty() ||
-        description.state().revision_key() != image.head.revision_key() ||
-        description.state().map().revision() >= inventory.revision_limit) {
-      missing_disks[id] = entry.disk.target.disk_id();
-    }
-  }
-  return may_hide_changes(missing_disks) || find_diverged_revision(inventory, image.head) != 0
-             ? RestoreRecord::kNone
-             : RestoreRecord::kNewestMap;
+bool has_every_restore(const DiskInventory& inventory, const MetadataImage& image) {
+  return has_seen_revisions(inventory, image) &&
+         !may_hide_changes(list_missing_witnesses(inventory, image));
 }
 
 ClusterMap recover_image(const DiskInventory& inventory, const wire::RecoverRequest& request,

@@ -52,7 +52,6 @@ void MetadataBackupService::record_heartbeat(const wire::ServerHeartbeat& heartb
       continue;
     }
     durable_revision = std::max(durable_revision, report.durable_seen_revision());
-    saved_map_revisions_.record_revision(heartbeat.server(), report.saved_map_revision());
   }
   record_seen_revision(heartbeat.server(), heartbeat.newest_seen_revision(), durable_revision);
 }
@@ -62,8 +61,7 @@ void MetadataBackupService::record_seen_revision(ServerId server, Revision revis
   seen_revisions_.record_revision(server, revision);
   durable_revisions_.record_revision(server, durable_revision);
   state_.confirm_backup(std::min(seen_revisions_.revision, durable_revisions_.newest_report.first),
-                        SEAMFS_RULE("M7.restored_mark") ? saved_map_revisions_.revision
-                                                        : durable_revisions_.revision);
+                        durable_revisions_.revision);
 }
 
 void MetadataBackupService::RevisionQuorum::record_revision(ServerId server,

@@ -65,7 +65,6 @@ class MetadataBackupService {
 
   RevisionQuorum seen_revisions_;
   RevisionQuorum durable_revisions_;
-  RevisionQuorum saved_map_revisions_;
   Revision saved_revision_ = 0;
   TimePoint current_time_;  // When saved_revision_ was last known to be the store's revision.
 };

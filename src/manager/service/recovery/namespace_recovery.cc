@@ -36,16 +36,20 @@ std::set<GroupId> find_unlisted_groups(const DiskInventory& inventory, const Clu
 class NamespaceEditor final : public NamespaceRecovery {
  public:
   NamespaceEditor(const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
-                  const wire::RecoverRequest& request, int64_t time_ns, RestoreRecord restores,
+                  const wire::RecoverRequest& request, int64_t time_ns, bool keeps_trash,
                   MetadataImage& image)
       : inventory_(inventory),
         map_(std::move(map)),
         options_(options),
         request_(request),
         time_ns_(time_ns),
-        restores_(restores),
+        keeps_trash_(keeps_trash),
         image_(image),
-        report_(*image.head.mutable_last_recovery()) {}
+        report_(*image.head.mutable_last_recovery()) {
+    if (keeps_trash) return;
+    image.erase_records(keys::kOpenTrash);
+    image.erase_records(keys::kTrashNeighbors);
+  }
 
   Result<bool> run_step() override {
     for (size_t count = 0; count < kMaxRecordsPerStep; ++count) {
@@ -72,7 +76,11 @@ class NamespaceEditor final : public NamespaceRecovery {
     if (key.starts_with(keys::kEntry)) {
       remove_entry_if_deleted(key);
     } else if (key.starts_with(keys::kTrash)) {
-      check_trash_entry(key);
+      if (!keeps_trash_) return take_from_trash(key);
+      const auto event = image_.get_record<wire::AuditEvent>(key);
+      if (is_kept_by_entry(get_inode(event.inode()), event.id())) {
+        trashed_inodes_.insert(event.inode());
+      }
     } else if (key.starts_with(keys::kInode)) {
       check_inode(key);
     }
@@ -121,33 +129,11 @@ class NamespaceEditor final : public NamespaceRecovery {
     image_.put_record(key, project);
   }
 
-  void check_trash_entry(const std::string& key) {
-    auto event = image_.get_record<wire::AuditEvent>(key);
-    const InodeRecord record = get_inode(event.inode());
-    if (may_be_restored(record)) return take_from_trash(key, event);
-    if (is_kept_by_entry(record, event.id())) trashed_inodes_.insert(event.inode());
-    if (restores_ == RestoreRecord::kImage) return;
-    // The lost history may have restored the file and deleted it again.
-    event.set_service_time_ms(image_.head.service_time_ms());
-    image_.put_record(key, event);
-  }
-
-  [[nodiscard]] bool may_be_restored(const InodeRecord& record) const {
-    if (restores_ != RestoreRecord::kNewestMap) return restores_ == RestoreRecord::kNone;
-    const InodeId id = record.inode().id();
-    // With the second mark, a recovery that the image lacks may have put it into lost+found.
-    return record.has_inode() && record.inode().link_count() == 0 &&
-           (!map_.files.has_mark(id, wire::InodeMark::TRASHED) ||
-            map_.files.has_mark(id, wire::InodeMark::RECOVERED));
-  }
-
   // The lost history may have restored the file, so it must not expire.
-  void take_from_trash(const std::string& key, const wire::AuditEvent& event) {
+  void take_from_trash(const std::string& key) {
+    const auto event = image_.get_record<wire::AuditEvent>(key);
     image_.records.erase(key);
-    image_.records.erase(keys::make_key(keys::kTrashNeighbors, event.id()));
-    if (image_.records.erase(keys::make_key(keys::kOpenTrash, event.id())) == 0) {
-      image_.head.set_trash_bytes(image_.head.trash_bytes() - event.stored_bytes());
-    }
+    image_.head.clear_trash_bytes();
     InodeRecord record = get_inode(event.inode());
     if (!is_kept_by_entry(record, event.id())) return;
     record.mutable_inode()->set_link_count(1);
@@ -315,10 +301,10 @@ class NamespaceEditor final : public NamespaceRecovery {
   const StripeOptions& options_;
   const wire::RecoverRequest& request_;
   int64_t time_ns_;
-  const RestoreRecord restores_;
+  const bool keeps_trash_;
   MetadataImage& image_;
   wire::RecoveryReport& report_;
-  std::set<InodeId> trashed_inodes_;  // Those that stay in the trash.
+  std::set<InodeId> trashed_inodes_;  // With keeps_trash_.
   InodeId lost_and_found_ = 0;
   std::optional<std::string> next_key_{keys::kEntry};
   InodeId next_inode_ = 0;
@@ -328,10 +314,9 @@ class NamespaceEditor final : public NamespaceRecovery {
 
 std::unique_ptr<NamespaceRecovery> NamespaceRecovery::create(
     const DiskInventory& inventory, ClusterMap map, const StripeOptions& options,
-    const wire::RecoverRequest& request, int64_t time_ns, RestoreRecord restores,
-    MetadataImage& image) {
+    const wire::RecoverRequest& request, int64_t time_ns, bool keeps_trash, MetadataImage& image) {
   return std::make_unique<NamespaceEditor>(inventory, std::move(map), options, request, time_ns,
-                                           restores, image);
+                                           keeps_trash, image);
 }
 
 }  // namespace seamfs

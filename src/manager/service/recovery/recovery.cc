@@ -211,14 +211,14 @@ Status Recovery::list_files() {
 }
 
 Status Recovery::build_image() {
-  const RestoreRecord restores = find_restore_record(inventory_, *image_);
+  const bool keeps_trash = has_every_restore(inventory_, *image_);
   const ClusterMap map =
       recover_image(inventory_, request_, state_.context.runtime, store_head_, *image_);
   image_->head.mutable_last_recovery()->set_source(source_name_);
   if (!image_->head.last_recovery().is_exact()) {
     namespace_recovery_ =
         NamespaceRecovery::create(inventory_, map, state_.context.options.stripes, request_,
-                                  state_.context.runtime.get_wall_time_ns(), restores, *image_);
+                                  state_.context.runtime.get_wall_time_ns(), keeps_trash, *image_);
   }
   next_step_ = &Recovery::edit_namespace;
   return {};
