@@ -21,6 +21,20 @@ The versions differ only in `kMaxBatchDelay`.
 The longer batch is 14% cheaper, because each fsync interval is one stripe. **1.25 s was chosen.** In the simulator, a primary that loses power just before a batch is sent adds 0.9 s, which would
 take the longer one beyond 3 s. The 19.4 is the first run on a new machine.
 
+## The gain by itself
+
+The same method on a busier host, with c4938aa5 and 7e01682e, which lacks the servers' changes.
+
+| Core-seconds per GB | Before | After | After, over unpaced |
+|---|---|---|---|
+| Unpaced | | 14.5, 19.7, 13.9 | |
+| 300 MB/s, until the last write | 68.9, 72.2, 47.3 | 21.9, 30.5, 25.3 | 1.51, 1.55, 1.82 |
+| With `--poll`, until the last write | | 36.5, 48.6, 32.1 | 2.52, 2.47, 2.31 |
+| The same, until 35 s later | | 47.4, 58.0, 37.6 | **3.27**, 2.94, 2.71 |
+
+At the last write, a byte took 1.71 to 2.49 stored bytes before. It now takes 1.30, as in the unpaced survey, and 1.43 to 1.59 with `--poll`. The time after the survey without `--poll` was not measured.
+**With `--poll`, one of three runs misses the target of 3.** The batches that first reads cut short must be converted, and a slower host has more of them.
+
 ## Which writers
 
 The primaries do not tell a writer of reads that wait for its bytes, so a writer that waits for its reader looks like a slow, steady one. Each wait would lengthen its
