@@ -99,4 +99,9 @@ The simulator's default workload extends about ten batches per seed, but a poll 
 
 ## What remains
 
-A writer's network thread still wakes about 2.2 times per record, by `strace`: for 15 acknowledgements of each stripe, and for timers. Writers below 105 KB/s, frequent fsyncs and clusters without stripes are unchanged.
+A tester found two faults that are open, and have no test yet:
+
+- Any write counts as activity, however small. So a writer that waits for its reader, and meanwhile makes small writes to the same file, shows no pause and waits for whole batches.
+- A poll waits 19 s instead of 13 s for a writer that reaches only managers. The writer has confirmed the poll's callback, and the primary's timeout starts only when it repeats that, 5 s later.
+
+A writer's network thread still wakes about 2.2 times per record, by `strace`: for 15 acknowledgements of each stripe, and for timers. Writers with less than 128 KiB in 1.25 s, frequent fsyncs and clusters without stripes are unchanged.
