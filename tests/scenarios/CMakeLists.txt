@@ -189,9 +189,6 @@ seamfs_add_rule_test(S6.scan scenario_test SmallWriteTest.NewPrimaryConvertsTheB
 seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareStripes)
 seamfs_add_rule_test(S10.idle scenario_test
                      StripeWriteTest.WriterThatItsGroupKeepsUpWithSendsNoSmallStripe)
-seamfs_add_rule_test(S12.idle scenario_test SmallWriteTest.RecordsOfIdleWritersShareLargerStripes)
-seamfs_add_rule_test(S12.remainder scenario_test
-                     SmallWriteTest.EndOfABurstThatExceedsAStripeIsCombinedToo)
 seamfs_add_rule_test(S12.timeout scenario_test
                      SmallWriteTest.CombinedFlushesGoInlineIfTheirStripeStalls)
 seamfs_add_rule_test(S12.write_once scenario_test SmallWriteTest.WriteOnceFileIsCombinedAndConverted)

@@ -1,7 +1,6 @@
 // Small flushes: how primaries combine them (S12), and convert them afterwards (S6).
 
 #include "scenarios/scenario.h"
-#include "shared/protocol/conversions.h"
 #include "simulation/runner/replica_checker.h"
 #include "simulation/runner/stripe_checker.h"
 
@@ -73,25 +72,6 @@ class SmallWriteTest : public testing::Test {
 
   void save_shot(size_t writer_count = kWriterCount) {
     for (const auto& sync : start_shot(writer_count)) ASSERT_OK(sync.wait_for_result());
-  }
-
-  // In each row, the writers start to save one record each, `interval` apart.
-  void save_paced_rows(int row_count, Duration interval, Duration row_interval,
-                       uint64_t record_bytes = kSmallRecordBytes) {
-    for (int row = 0; row < row_count; ++row) {
-      std::vector<PendingCall<void>> calls;
-      for (size_t writer = 0; writer < kWriterCount; ++writer) {
-        const uint64_t begin = std::exchange(end, end + record_bytes);
-        calls.push_back(files[writer].start_write(begin, make_bytes({begin, end})));
-      }
-      for (const auto& write : calls) ASSERT_OK(write.wait_for_result());
-      for (size_t writer = 0; writer < kWriterCount; ++writer) {
-        calls[writer] = files[writer].start_sync();
-        cluster->run_for(interval);
-      }
-      for (const auto& sync : calls) ASSERT_OK(sync.wait_for_result());
-      cluster->run_for(row_interval);
-    }
   }
 
   // The fragments become durable, and their writers do not learn of it.
@@ -264,32 +244,22 @@ TEST_F(SmallWriteTest, SimultaneousRecordsShareStripes) {
   ASSERT_OK(check_replicas(*cluster));
 }
 
-TEST_F(SmallWriteTest, RecordsOfIdleWritersShareLargerStripes) {
+// Writers that meet at a barrier after each fsync lose any time for which their batch waits.
+TEST_F(SmallWriteTest, PauseBeforeAShotDoesNotLengthenItsSync) {
   start_cluster(make_options(16));
-  save_paced_rows(/*row_count=*/4, /*interval=*/750us, /*row_interval=*/100ms);
-  const size_t old_count = stripe_ids.size();
-  save_paced_rows(/*row_count=*/8, /*interval=*/750us, /*row_interval=*/100ms);
-  EXPECT_LE(stripe_ids.size() - old_count, 8);
-  EXPECT_EQ(count_inline_bytes({end - 8 * kWriterCount * kSmallRecordBytes, end}), 0);
-  ASSERT_OK(verify_file());
-}
-
-TEST_F(SmallWriteTest, EndOfABurstThatExceedsAStripeIsCombinedToo) {
-  ClusterOptions options = make_options(16);
-  options.manager.stripes = ClusterOptions().manager.stripes;
-  start_cluster(options);
-  // Twenty-one such records fill a stripe, and the other three would be too few for another.
-  constexpr uint64_t kLargeRecordBytes = 90 * kKiB;
-  save_paced_rows(/*row_count=*/2, /*interval=*/500us, /*row_interval=*/100ms, kLargeRecordBytes);
-  const auto inline_bytes = std::make_shared<uint64_t>();
-  cluster->add_message_observer([inline_bytes](const MessageView& message) {
-    for (const auto& item : message.header.peer_message().batch().messages()) {
-      for (const auto& extent : item.extents()) *inline_bytes += get_payload_bytes(extent);
+  const auto measure_shots = [this](Duration pause) {
+    Duration total{};
+    for (int shot = 0; shot < 8; ++shot) {
+      cluster->run_for(pause);
+      const Duration start_time = cluster->get_time();
+      save_shot();
+      total += cluster->get_time() - start_time;
     }
-  });
-  save_paced_rows(/*row_count=*/2, /*interval=*/500us, /*row_interval=*/100ms, kLargeRecordBytes);
-  EXPECT_EQ(*inline_bytes, 0);
-  ASSERT_OK(verify_file());
+    return total;
+  };
+  measure_shots(0ms);
+  const Duration without_pauses = measure_shots(0ms);
+  EXPECT_LT(measure_shots(50ms) / 1us, without_pauses / 1us * 5 / 4);
 }
 
 TEST_F(SmallWriteTest, WriteOnceFileIsCombinedAndConverted) {

@@ -54,20 +54,6 @@ TEST_F(HotGroupDetectorTest, IdleWriterBypassesOnlyAGroupWhoseCommitsAreLong) {
   EXPECT_GE(count_stripes(100, 80ms, 5ms, /*idle_time=*/1s), 90);
 }
 
-TEST(HotGroupDetectorInlineTest, OnlyAnIdleWriterLetsThePrimaryDelayItsBatch) {
-  HotGroupDetector detector;
-  const auto get_delay = [&](Duration idle_time) {
-    detector.record_commit({}, {});
-    detector.start_batch(TimePoint(idle_time));
-    return detector.get_max_batch_delay();
-  };
-  EXPECT_EQ(get_delay(10s), 25ms);
-  EXPECT_EQ(get_delay(20ms), 10ms);
-  EXPECT_EQ(get_delay(0ms), 0ms);
-  detector.start_batch(TimePoint(1s));  // The previous batch is still in progress.
-  EXPECT_EQ(detector.get_max_batch_delay(), 0ms);
-}
-
 TEST(HotGroupDetectorInlineTest, WaitForABatchCausesNoStripe) {
   HotGroupDetector detector;
   for (int index = 0; index < 20; ++index) detector.record_inline_commit({}, TimePoint(55ms), 45ms);

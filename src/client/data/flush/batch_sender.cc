@@ -239,8 +239,6 @@ void BatchSender::send_inline(const FileLayout& layout, Flushes flushes) {
         make_request(layout.get_group(flush.extents.front().offset), layout);
     encode_band(layout, flush.extents.front().offset, request.mutable_layout());
     request.mutable_flush()->set_write_time_ns(flush.write_time_ns);
-    request.mutable_flush()->set_max_batch_delay_us(hot_groups_.get_max_batch_delay() /
-                                                    std::chrono::microseconds(1));
     request.mutable_flush()->set_may_become_stripe(
         !flush.is_group_full && !session_.get_map().stripe_sets.empty() &&
         count_bytes(flush.extents) >= kMinCompactStripeBytes);

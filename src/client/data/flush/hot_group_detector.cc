@@ -22,13 +22,9 @@ constexpr Duration kMaxIdleTime = std::chrono::milliseconds(50);
 }  // namespace
 
 void HotGroupDetector::start_batch(TimePoint now) {
-  last_idle_time_ =
+  const Duration idle_time =
       std::min(now - std::exchange(commit_time_, std::nullopt).value_or(now), kMaxIdleTime);
-  mean_idle_time_ += (last_idle_time_ - mean_idle_time_) / kMeanSampleCount;
-}
-
-Duration HotGroupDetector::get_max_batch_delay() const {
-  return SEAMFS_RULE("S12.idle") ? last_idle_time_ / 2 : Duration{};
+  mean_idle_time_ += (idle_time - mean_idle_time_) / kMeanSampleCount;
 }
 
 void HotGroupDetector::record_commit(TimePoint start_time, TimePoint now) {

@@ -21,15 +21,12 @@ class HotGroupDetector {
   void record_small_stripe_latency(Duration latency);
   // While commits are slow, some batches are stripes in any case, so that both paths are measured.
   [[nodiscard]] bool choose_stripe(TimePoint now);
-  // Returns how long a primary may delay the current batch in order to combine it (S12).
-  [[nodiscard]] Duration get_max_batch_delay() const;
 
  private:
   void add_commit_latency(Duration latency, TimePoint now);
 
   // From the last commit to the next batch.
   std::optional<TimePoint> commit_time_;
-  Duration last_idle_time_{};
   Duration mean_idle_time_{};
   Duration commit_latency_{};
   Duration stripe_latency_ = std::chrono::hours(1);  // Until the first stripe.

@@ -56,13 +56,7 @@ bool FlushCombiner::try_combine(Request& request) {
       std::ranges::any_of(request.extents, overlaps_batch)) {
     return false;
   }
-  while (!file.batch.flushes.empty() &&
-         (file.batch.byte_count + byte_count > stripe::kMaxStripeBytes ||
-          file.batch.extent_count + request.extents.size() > stripe::kMaxStripeExtentCount)) {
-    split_batch(file);
-  }
-  add_to_batch(file.batch, {std::move(request), now, byte_count});
-  send_batch_when_due(file);
+  add_to_batch(file, std::move(request), byte_count);
   return true;
 }
 
@@ -91,78 +85,45 @@ void FlushCombiner::record_arrival(File& file, Arrival arrival) const {
   file.busy_end_time = arrival.time + kBusyTime;
 }
 
-void FlushCombiner::add_to_batch(Batch& batch, Flush flush) {
-  const std::chrono::microseconds max_delay(flush.request.message.flush().max_batch_delay_us());
-  batch.idle_deadline = std::min(
-      batch.idle_deadline, flush.arrival_time + std::min<Duration>(max_delay, kMaxBatchDelay));
-  for (const Extent& extent : flush.request.extents) batch.ranges.insert(extent.get_range());
-  batch.byte_count += flush.byte_count;
-  batch.extent_count += flush.request.extents.size();
-  batch.flushes.push_back(std::move(flush));
-}
-
-// The newer flushes stay, so that the end of a burst is not too small for a stripe.
-void FlushCombiner::split_batch(File& file) {
-  Batch full_batch = std::exchange(file.batch, {});
-  const uint64_t min_bytes = get_min_batch_bytes();
-  Batch remainder;
-  for (Flush& flush : full_batch.flushes) {
-    const uint64_t remaining_bytes = full_batch.byte_count - file.batch.byte_count;
-    const bool is_kept =
-        !remainder.flushes.empty() ||
-        (file.batch.byte_count >= min_bytes && remaining_bytes - flush.byte_count < min_bytes &&
-         SEAMFS_RULE("S12.remainder"));
-    add_to_batch(is_kept ? remainder : file.batch, std::move(flush));
-  }
-  send_batch(file);
-  file.batch = std::move(remainder);
-}
-
-// A stripe has about the same number of fragments whatever its size, so a batch keeps growing while
-// its writers permit that.
-void FlushCombiner::send_batch_when_due(File& file) {
+void FlushCombiner::add_to_batch(File& file, Request request, uint64_t byte_count) {
   Batch& batch = file.batch;
-  if (batch.flushes.empty()) return;
-  const bool is_ready = file.write_count == 0 && batch.byte_count >= get_min_batch_bytes();
-  const TimePoint fill_deadline = batch.flushes.front().arrival_time + file.batch_delay;
-  const TimePoint deadline =
-      is_ready ? batch.idle_deadline : std::max(batch.idle_deadline, fill_deadline);
-  const TimePoint now = group_.server.runtime.get_time();
-  if (deadline <= now) return send_batch(file);
-  // A later deadline leaves the timer alone, and so needs no system call.
-  if (deadline >= batch.timer_deadline) return;
-  batch.timer_deadline = deadline;
-  file.batch_timer.start(deadline - now, [this, &file] {
-    file.batch.timer_deadline = TimePoint::max();
-    send_batch_when_due(file);
-  });
+  if (batch.byte_count + byte_count > stripe::kMaxStripeBytes ||
+      batch.extent_count + request.extents.size() > stripe::kMaxStripeExtentCount) {
+    send_batch(file);
+  }
+  if (batch.requests.empty()) {
+    file.batch_timer.start(file.batch_delay, [this, &file] { send_batch(file); });
+  }
+  for (const Extent& extent : request.extents) batch.ranges.insert(extent.get_range());
+  batch.byte_count += byte_count;
+  batch.extent_count += request.extents.size();
+  batch.arrival_times.push_back(group_.server.runtime.get_time());
+  batch.requests.push_back(std::move(request));
+  if (file.write_count == 0 && batch.byte_count >= get_min_batch_bytes()) send_batch(file);
 }
 
 void FlushCombiner::send_batch(File& file) {
   file.batch_timer.cancel();
   Batch batch = std::exchange(file.batch, {});
   const TimePoint now = group_.server.runtime.get_time();
-  std::vector<Request> requests;
-  requests.reserve(batch.flushes.size());
-  for (Flush& flush : batch.flushes) {
-    flush.request.batch_delay_us = (now - flush.arrival_time) / 1us + 1;
-    requests.push_back(std::move(flush.request));
+  for (size_t index = 0; index < batch.requests.size(); ++index) {
+    batch.requests[index].batch_delay_us = (now - batch.arrival_times[index]) / 1us + 1;
   }
   if (batch.byte_count < get_min_batch_bytes()) {
     if (++file.small_batch_count >= kMaxSmallBatchCount) file.busy_end_time = TimePoint::min();
-    for (Request& request : requests) resume_request_(std::move(request));
+    for (Request& request : batch.requests) resume_request_(std::move(request));
     return;
   }
   ExtentList extents;
   extents.reserve(batch.extent_count);
-  for (const Request& request : requests) {
+  for (const Request& request : batch.requests) {
     extents.insert(extents.end(), request.extents.begin(), request.extents.end());
   }
   std::ranges::sort(extents, {}, &Extent::offset);
-  const InodeId inode = requests.front().get_inode();
+  const InodeId inode = batch.requests.front().get_inode();
   const uint64_t id = ++last_write_id_;
   StripeWrite& write = writes_.try_emplace(id, group_.server.runtime).first->second;
-  write.requests = std::move(requests);
+  write.requests = std::move(batch.requests);
   write.timeout_timer.start(kWriteTimeout, [this, id] {
     if (SEAMFS_RULE("S12.timeout")) finish_write(id, nullptr);
   });
@@ -196,7 +157,7 @@ void FlushCombiner::finish_write(uint64_t id, const stripe::WrittenStripe* writt
     }
     resume_request_(std::move(request));
   }
-  send_batch_when_due(file);
+  if (file.write_count == 0 && file.batch.byte_count >= get_min_batch_bytes()) send_batch(file);
 }
 
 bool FlushCombiner::try_revert_closed_stripe(Request& request) {
@@ -215,7 +176,7 @@ bool FlushCombiner::try_revert_closed_stripe(Request& request) {
 void FlushCombiner::erase_idle_files() {
   std::erase_if(files_, [now = group_.server.runtime.get_time()](const auto& entry) {
     const File& file = entry.second;
-    return file.batch.flushes.empty() && file.write_count == 0 &&
+    return file.batch.requests.empty() && file.write_count == 0 &&
            now >= file.arrivals.back().time + kBusyTime;
   });
 }

@@ -29,18 +29,12 @@ class FlushCombiner {
   void erase_idle_files();
 
  private:
-  struct Flush {
-    Request request;
-    TimePoint arrival_time;
-    uint64_t byte_count = 0;
-  };
   struct Batch {
-    std::vector<Flush> flushes;
+    std::vector<Request> requests;
+    std::vector<TimePoint> arrival_times;  // One for each request.
     RangeSet ranges;
     uint64_t byte_count = 0;
     size_t extent_count = 0;
-    TimePoint idle_deadline = TimePoint::max();  // Until then, the wait slows none of its writers.
-    TimePoint timer_deadline = TimePoint::max();
   };
   struct Arrival {
     SessionId session = 0;
@@ -71,10 +65,7 @@ class FlushCombiner {
   [[nodiscard]] uint64_t get_min_stripe_bytes() const;
   [[nodiscard]] uint64_t get_min_batch_bytes() const;
   void record_arrival(File& file, Arrival arrival) const;
-  static void add_to_batch(Batch& batch, Flush flush);
-  // Sends the older flushes of a full batch.
-  void split_batch(File& file);
-  void send_batch_when_due(File& file);
+  void add_to_batch(File& file, Request request, uint64_t byte_count);
   void send_batch(File& file);
   // `written` is null after a failure.
   void finish_write(uint64_t id, const stripe::WrittenStripe* written);
