@@ -161,6 +161,13 @@ void ThreadedRuntime::run_deferred_tasks() {
   deferred_tasks_.clear();
 }
 
+void ThreadedRuntime::halt() {
+  is_stopped_ = true;
+  // The deferred tasks are destroyed without running. A pending accept then closes its channel.
+  const std::lock_guard submitted_lock(submitted_mutex_);
+  std::ranges::move(std::exchange(submitted_tasks_, {}), std::back_inserter(deferred_tasks_));
+}
+
 void ThreadedRuntime::stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;

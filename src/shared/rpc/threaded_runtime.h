@@ -44,8 +44,8 @@ class ThreadedRuntime final : public Runtime {
   void set_output_mode(Output output) { output_mode_ = output; }
   // Ends an event, for a task that handles several under one acquisition of the lock.
   void run_deferred_tasks();
-  // Requires the lock. No task runs after the current one.
-  void halt() { is_stopped_ = true; }
+  // Requires the lock. No task runs after the current one, whose end destroys the submitted tasks.
+  void halt();
   // Waits for the running task. No task runs afterwards.
   void stop();
   // Requires the lock.

@@ -273,6 +273,25 @@ TEST_F(ChannelStormTest, ChannelsThatOpenAndCloseTogetherShareTheLock) {
   disk.stop();
 }
 
+using PendingAcceptTest = ChannelStormTest;
+
+TEST_F(PendingAcceptTest, HaltClosesAChannelWhoseAcceptWaitsForTheLock) {
+  TestNode server(make_options(Role::kServer));
+  const std::string address = server.start_listening();
+  server.transport->run_exclusive([&] {
+    client.connect_to(address, Role::kServer, kRequests);
+    // The socket's loop submits that accept before it refuses the second of these channels.
+    for (int count = 0; count < 2; ++count) {
+      client.connect_to(make_endpoint_address(address, 1), Role::kServer, kRequests);
+      EXPECT_EQ(client.close_reasons.pop_value().code, ECONNRESET);
+    }
+    EXPECT_TRUE(client.close_reasons.empty());
+    server.transport->halt();
+  });
+  EXPECT_THAT(client.close_reasons.pop_value(), is_error(ECONNRESET, "closed by the peer"));
+  EXPECT_TRUE(server.accepted.empty());
+}
+
 // The client connects through a listening socket whose backlog the test serves.
 class LateHandshakeTest : public SharedSocketTest {
  protected:
