@@ -18,14 +18,17 @@ constexpr Duration kSlowFrameDuration = std::chrono::milliseconds(50);
 }  // namespace
 
 void Connection::request_open(std::shared_ptr<Channel> channel, uint8_t endpoint_index) {
-  if (is_shared_) {
-    outbox_.add_command({Kind::kOpen, channel->get_number(), endpoint_index});
-    Clock::time_point never = Clock::time_point::max();
-    if (is_established_) unanswered_since_.compare_exchange_strong(never, Clock::now());
-  }
+  const uint32_t number = channel->get_number();
   outbox_.add_credit(channel, is_shared_ ? kMinChannelWindowBytes : INT64_MAX);
-  const std::lock_guard lock(channel_mutex_);
-  channels_[channel->get_number()] = std::move(channel);
+  {
+    const std::lock_guard lock(channel_mutex_);
+    channels_[number] = std::move(channel);
+  }
+  if (!is_shared_) return;
+  Clock::time_point never = Clock::time_point::max();
+  if (is_established_) unanswered_since_.compare_exchange_strong(never, Clock::now());
+  // This comes last, because the loop may write the command and read its answer at once.
+  outbox_.add_command({Kind::kOpen, number, endpoint_index});
 }
 
 bool Connection::request_send(const std::shared_ptr<Channel>& channel, const wire::Envelope& header,
