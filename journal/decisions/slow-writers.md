@@ -21,6 +21,20 @@ The versions differ only in `kMaxBatchDelay`.
 The longer batch is 14% cheaper, because each fsync interval is one stripe. **1.25 s was chosen.** In the simulator, a primary that loses power just before a batch is sent adds 0.9 s, which would
 take the longer one beyond 3 s. The 19.4 is the first run on a new machine.
 
+## The gain by itself
+
+The same method on a busier host, with c4938aa5 and 7e01682e, which lacks the servers' changes.
+
+| Core-seconds per GB | Before | After | After, over unpaced |
+|---|---|---|---|
+| Unpaced | | 14.5, 19.7, 13.9 | |
+| 300 MB/s, until the last write | 68.9, 72.2, 47.3 | 21.9, 30.5, 25.3 | 1.51, 1.55, 1.82 |
+| With `--poll`, until the last write | | 36.5, 48.6, 32.1 | 2.52, 2.47, 2.31 |
+| The same, until 35 s later | | 47.4, 58.0, 37.6 | **3.27**, 2.94, 2.71 |
+
+At the last write, a byte took 1.71 to 2.49 stored bytes before. It now takes 1.30, as in the unpaced survey, and 1.43 to 1.59 with `--poll`. The time after the survey without `--poll` was not measured.
+**With `--poll`, one of three runs misses the target of 3.** The batches that first reads cut short must be converted, and a slower host has more of them.
+
 ## Which writers
 
 The primaries do not tell a writer of reads that wait for its bytes, so a writer that waits for its reader looks like a slow, steady one. Each wait would lengthen its
@@ -85,4 +99,9 @@ The simulator's default workload extends about ten batches per seed, but a poll 
 
 ## What remains
 
-A writer's network thread still wakes about 2.2 times per record, by `strace`: for 15 acknowledgements of each stripe, and for timers. Writers below 105 KB/s, frequent fsyncs and clusters without stripes are unchanged.
+A tester found two faults that are open, and have no test yet:
+
+- Any write counts as activity, however small. So a writer that waits for its reader, and meanwhile makes small writes to the same file, shows no pause and waits for whole batches.
+- A poll waits 19 s instead of 13 s for a writer that reaches only managers. The writer has confirmed the poll's callback, and the primary's timeout starts only when it repeats that, 5 s later.
+
+A writer's network thread still wakes about 2.2 times per record, by `strace`: for 15 acknowledgements of each stripe, and for timers. Writers with less than 128 KiB in 1.25 s, frequent fsyncs and clusters without stripes are unchanged.
