@@ -39,6 +39,10 @@ On the one machine, the chosen option alone left one demotion instead of eight, 
 
 A second run of the old version is void, because 15 writer machines started before the managers. On 48 servers the longest fsync fell only from 5.3 to 4.8 s. There the groups of a file share their members.
 
+**Independent review of 03483038 and b43f978d, by a model:** `rpc_test` passes under TSan and ASan, and the affected tests in 45 or more repetitions on two busy cores. `LateHandshakeTest` fails without its fix, and `FragmentsShareNoThreadWithRequestsOrPeers` is as strict as before.
+No event was reordered, but two closes could be lost, and both are fixed: [after a halt](../bugs/servers/halt-leaves-a-pending-channel-open.md), since b43f978d, and [after an early refusal](../bugs/servers/refusal-of-a-channel-was-lost.md).
+Up to 64 KiB that a moved channel had queued still arrive after the late handshake, and the server rejects them by their generation (L8).
+
 ## What stands in the way
 
 - **The successor read the last clients' requests up to 2.5 s late,** although its kernel had them. Reports on existing channels take 0.2 to 0.6 s in all. The difference is a new channel from each client,
