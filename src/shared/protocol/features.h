@@ -13,7 +13,8 @@ inline constexpr FeatureSet kFormat3Feature = 1;
 inline constexpr FeatureSet kFormat4Feature = 2;
 inline constexpr FeatureSet kFormat5Feature = 4;
 
-inline constexpr FeatureSet kSupportedFeatures = kFormat3Feature | kFormat4Feature | kFormat5Feature;
+inline constexpr FeatureSet kSupportedFeatures =
+    kFormat3Feature | kFormat4Feature | kFormat5Feature;
 inline constexpr FeatureSet kRequiredFeatures = kFormat3Feature | kFormat4Feature | kFormat5Feature;
 
 // What a node states in its greeting.
