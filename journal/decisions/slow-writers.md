@@ -42,6 +42,7 @@ measured interval, and so the next wait. `BatchExtender` therefore bounds the da
 
 - A batch normally ends at a write, namely the last one that is expected within the 1.25 s. A steady writer so loses no time to a timer.
 - Otherwise it ends after a pause of twice the longest recent gap plus 20 ms. The longest gap, unlike the mean, is the same for a record in one write and in twelve.
+- It also ends if the writer [lags behind its earlier rate](../bugs/stripes/heartbeat-hides-a-stall.md).
 - Such a pause suspends extensions for 32 times its length. Completed batches earn credit, so that a rare stall of a real survey costs nothing.
 
 Simulated, a writer that waits for each record or each eight to be read is 2 to 4% slower than without extensions.
@@ -49,8 +50,8 @@ Simulated, a writer that waits for each record or each eight to be read is 2 to 
 The state is kept for each file, so a log beside a survey is written as before. The earlier timer is unchanged, and an extension begins only where it would have sent the batch.
 
 **Quotas** were a surprise, which an existing test found. A quota counts saved bytes, and a primary revokes the leases at the next flush, so a file exceeded its quota by two batches.
-Revoking at once would still have left 1.75 s of writes, where about one is promised. A client therefore asks the manager every 10 s whether a steadily written file has a quota, and then extends its batches only if it has a reservation.
-So **a slow survey under a quota gains nothing without a reservation.** The manager could instead name the files that are near their quota in each renewal; that was not built.
+Revoking at once would still have left 1.75 s of writes, where about one is promised. A client therefore asks the manager every 10 s whether a steadily written file has a quota, and then does not extend its batches.
+So **a slow survey under a quota gains nothing**, [even with a reservation](../bugs/space/reserved-batches-exceed-a-quota.md). The manager could instead name the files that are near their quota in each renewal; that was not built.
 
 ## Polling readers
 
@@ -70,7 +71,7 @@ also stops its thread from polling for most of the time.
 | Only an identical range that had no written byte is a poll | `cat` reads the end of a file twice, and a status file is read short again and again |
 | Only within 250 ms, and never the next record of a stream | A thread that polls many writers in turn would wait for each one's batch. The price is that the first read of a record cuts a new batch short if the record is already there: with `--poll` there are 0.10 to 0.12 stripes and 0.03 inline flushes per record, against 0.07 and 0.01 |
 | Not on a node that writes the file | stdio reads the blocks around its own records |
-| A read waits for one batch at most | Its later rounds are ordinary once it has bytes, and so is a callback that was queued for 100 ms |
+| A read waits for one batch at most | Its later rounds are ordinary once it has bytes or is 100 ms old, and so is a callback that was queued for 100 ms |
 
 ## The readers' own cost
 
@@ -99,9 +100,6 @@ The simulator's default workload extends about ten batches per seed, but a poll 
 
 ## What remains
 
-A tester found two faults that are open, and have no test yet:
-
-- Any write counts as activity, however small. So a writer that waits for its reader, and meanwhile makes small writes to the same file, shows no pause and waits for whole batches.
-- A poll waits 19 s instead of 13 s for a writer that reaches only managers. The writer has confirmed the poll's callback, and the primary's timeout starts only when it repeats that, 5 s later.
+A writer that waits for its reader beside a much faster stream of its own [is not recognized](../bugs/stripes/heartbeat-hides-a-stall.md#what-remains).
 
 A writer's network thread still wakes about 2.2 times per record, by `strace`: for 15 acknowledgements of each stripe, and for timers. Writers with less than 128 KiB in 1.25 s, frequent fsyncs and clusters without stripes are unchanged.

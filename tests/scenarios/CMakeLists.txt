@@ -185,6 +185,12 @@ seamfs_add_rule_test(C5.poll scenario_test SlowWriterTest.PollsWaitForTheBatch)
 seamfs_add_rule_test(C5.queue scenario_test SlowWriterTest.PollBehindAnotherWaitsForOnlyOneBatch)
 seamfs_add_rule_test(C5.release scenario_test SlowWriterTest.SerialReaderPrefetchesEachBatch)
 seamfs_add_rule_test(C5.backoff scenario_test SlowWriterTest.WriterThatWaitsForItsReaderKeepsItsRate)
+seamfs_add_rule_test(C5.rewrite scenario_test SlowWriterTest.WriterThatRewritesAHeartbeatKeepsItsRate)
+seamfs_add_rule_test(C5.lag scenario_test SlowWriterTest.WriterThatAppendsAHeartbeatKeepsItsRate)
+seamfs_add_rule_test(C5.receipt scenario_test
+                     SlowWriterTest.PollWaitsNoLongerThanOtherReadsForAnAbsentWriter)
+seamfs_add_rule_test(C5.rounds scenario_test
+                     SlowWriterTest.PollOfAHoleBetweenDirtyBytesWaitsForOnlyOneBatch)
 seamfs_add_rule_test(S6.scan scenario_test SmallWriteTest.NewPrimaryConvertsTheBytesOfItsPredecessor)
 seamfs_add_rule_test(S12 scenario_test SmallWriteTest.SimultaneousRecordsShareStripes)
 seamfs_add_rule_test(S10.idle scenario_test

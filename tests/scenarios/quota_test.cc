@@ -121,6 +121,17 @@ TEST_F(QuotaTest, WriterIsRefusedWithinASecondAndLosesNoAcceptedByte) {
   ASSERT_OK(save_range(file, {100, 200}));
 }
 
+TEST_F(QuotaTest, WriterBeyondItsReservationIsRefusedInAboutASecond) {
+  // The limits fall at different times of a batch.
+  for (uint64_t max_bytes = 4 * kMiB; max_bytes < 7 * kMiB; max_bytes += 768 * kKiB) {
+    const InodeId directory = create_directory(kRootInode, std::to_string(max_bytes));
+    set_quota(directory, max_bytes);
+    ScriptedFile file = create_file(directory, "line");
+    ASSERT_EQ(reserve_space(file.get_inode().id(), max_bytes - 2 * kRecordBytes), 0);
+    EXPECT_LE(write_until_refused(file), max_bytes + 55 * kRecordBytes);
+  }
+}
+
 TEST_F(QuotaTest, FileThatIsOpenedLaterCannotGrow) {
   set_quota(team, kMaxBytes);
   const wire::Inode inode = create_entry(team, "empty", S_IFREG).value();

@@ -1,5 +1,7 @@
 // The batches of a writer with a few records a second, and who waits for them (C5).
 
+#include <gtest/gtest-spi.h>
+
 #include "client/data/flush/batch_extender.h"
 #include "scenarios/scenario.h"
 
@@ -398,6 +400,163 @@ TEST(SlowWriterTest, WriterThatWaitsForItsReaderKeepsItsRate) {
     fmt::print("window={} duration_ms={} unextended_ms={}\n", window, duration / 1ms,
                unextended_duration / 1ms);
     EXPECT_LT(duration / 1ms, unextended_duration / 1ms * 11 / 10) << window;
+  }
+}
+
+// The writes that a writer continues to make to its file while it waits for its reader.
+struct Heartbeat {
+  uint64_t size = 0;
+  Duration interval{};
+  bool is_rewrite = false;
+};
+
+// Returns the number of records in 8 s, if each is written only when the one before has been read.
+size_t count_records_beside_heartbeat(ReadMode mode, Heartbeat heartbeat) {
+  SharedSlowSurvey survey;
+  survey.add_follower(mode);
+  uint64_t offset = 1024 * kMiB;
+  Duration heartbeat_time = survey.cluster.get_time();
+  for (const Duration end = heartbeat_time + 8s; survey.cluster.get_time() < end;) {
+    if (survey.cluster.get_time() >= heartbeat_time) {
+      EXPECT_TRUE(write_range(survey.writer, {offset, offset + heartbeat.size}));
+      if (!heartbeat.is_rewrite) offset += heartbeat.size;
+      heartbeat_time += heartbeat.interval;
+    }
+    if (survey.followers.front().read_times.size() == survey.write_times.size() &&
+        (survey.write_times.empty() ||
+         survey.cluster.get_time() >= survey.write_times.back() + 40ms)) {
+      survey.write_records(1, 0ms);
+    }
+    survey.run_for(500us);
+  }
+  return survey.write_times.size();
+}
+
+void check_rate_beside_heartbeat(ReadMode mode, Heartbeat heartbeat) {
+  const size_t count = count_records_beside_heartbeat(mode, heartbeat);
+  const DisabledRule rule("C5.extension");
+  const size_t unextended_count = count_records_beside_heartbeat(mode, heartbeat);
+  fmt::print("size={} count={} unextended_count={}\n", heartbeat.size, count, unextended_count);
+  EXPECT_GT(count, unextended_count * 8 / 10) << heartbeat.size;
+}
+
+TEST(SlowWriterTest, WriterThatRewritesAHeartbeatKeepsItsRate) {
+  check_rate_beside_heartbeat(ReadMode::kWait, {16 * kKiB, 4ms, true});
+  check_rate_beside_heartbeat(ReadMode::kPoll, {8, 50ms, true});
+}
+
+TEST(SlowWriterTest, WriterThatAppendsAHeartbeatKeepsItsRate) {
+  check_rate_beside_heartbeat(ReadMode::kWait, {8, 50ms});
+}
+
+TEST(SlowWriterTest, WriterThatAppendsAHeartbeatAsLargeAsARecordKeepsItsRate) {
+  check_rate_beside_heartbeat(ReadMode::kPoll, {kRecordBytes, 70ms});
+}
+
+// A known issue, which is expected to fail. See journal/bugs/stripes/heartbeat-hides-a-stall.md.
+TEST(SlowWriterTest, WriterThatWaitsBesideAFasterStreamKeepsItsRate) {
+  EXPECT_NONFATAL_FAILURE(check_rate_beside_heartbeat(ReadMode::kWait, {16 * kKiB, 4ms}), "count");
+}
+
+TEST(SlowWriterTest, WriterThatHasCaughtUpSoonGetsLongBatches) {
+  SlowSurvey survey;
+  survey.write_records(24, 1ms);
+  survey.write_records(16);
+  const size_t old_count = survey.stripes.size() + survey.inline_flush_count;
+  survey.write_records(40);
+  EXPECT_LE(survey.stripes.size() + survey.inline_flush_count - old_count, 2);
+}
+
+// Returns how long a read of a dirty record waits for a writer that reaches only the managers.
+Duration measure_absent_writer_delay(bool is_poll) {
+  SharedSlowSurvey survey;
+  survey.write_until_extended();
+  const ByteRange range = get_slot_range(survey.write_times.size());
+  EXPECT_EQ(survey.peer.read(range), "");
+  survey.write_records(1, 10ms);
+  std::optional<PendingCall<std::string>> read;
+  if (is_poll) read = survey.peer.start_read(range);
+  survey.write_records(1);
+  for (size_t index = 0; index < survey.cluster.get_options().server_count; ++index) {
+    survey.cluster.get_fabric().partition_nodes(get_client_name(SlowSurvey::kWriter),
+                                                get_server_name(index));
+  }
+  if (!read) read = survey.peer.start_read(survey.get_last_range());
+  EXPECT_FALSE(read->is_finished());
+  return survey.measure_call([&] { EXPECT_TRUE(read->wait_for_result()); });
+}
+
+TEST(SlowWriterTest, PollWaitsNoLongerThanOtherReadsForAnAbsentWriter) {
+  const Duration delay = measure_absent_writer_delay(/*is_poll=*/true);
+  const Duration plain_delay = measure_absent_writer_delay(/*is_poll=*/false);
+  fmt::print("delay_ms={} plain_delay_ms={}\n", delay / 1ms, plain_delay / 1ms);
+  EXPECT_LT(delay / 1ms, (plain_delay + 1s) / 1ms);
+}
+
+TEST(SlowWriterTest, PollOfAHoleBetweenDirtyBytesWaitsForOnlyOneBatch) {
+  constexpr uint64_t kWriteBytes = 64;
+  constexpr ByteRange kHole{640 * kKiB, 641 * kKiB};
+  SlowSurvey survey;
+  survey.cluster.get_client_node(SlowSurvey::kWriter).get_runtime().run_exclusive([&] {
+    survey.cluster.get_client(SlowSurvey::kWriter)
+        .hint_writes(survey.writer.get_handle(), {0, kMiB, kMiB, 1});
+  });
+  uint64_t low_offset = 0;
+  uint64_t high_offset = kHole.end;
+  const auto write_parts = [&](bool is_on_both_sides) {
+    for (uint64_t* offset : {&low_offset, is_on_both_sides ? &high_offset : &low_offset}) {
+      EXPECT_TRUE(write_range(survey.writer, {*offset, *offset + kWriteBytes}));
+      *offset += kWriteBytes;
+    }
+    survey.run_for(500us);
+  };
+  while (low_offset < 256 * kKiB) write_parts(false);
+  const auto first_read = survey.peer.start_read(kHole);
+  while (!first_read.is_finished()) write_parts(false);
+  ASSERT_EQ(first_read.wait_for_result(), "");
+  for (int count = 0; count < 100; ++count) write_parts(true);
+  const auto poll = survey.peer.start_read(kHole);
+  const Duration duration = survey.measure_call([&] {
+    while (!poll.is_finished()) write_parts(true);
+  });
+  EXPECT_EQ(poll.wait_for_result(), std::string(kHole.size(), '\0'));
+  EXPECT_GT(duration / 1ms, 500);
+  EXPECT_LT(duration / 1ms, (kMaxBatchDelay + kTransferTime) / 1ms);
+}
+
+// An exit and the SIGTERM of a mount disconnect the client, and O_SYNC follows a write with a sync.
+TEST(SlowWriterTest, CloseDisconnectAndSyncedWriteSaveTheBatchAtOnce) {
+  const std::vector<std::function<Status(SlowSurvey&)>> calls{
+      [](SlowSurvey& survey) { return survey.writer.close(); },
+      [](SlowSurvey& survey) { return survey.writer.save(kRecordBytes, "x"); },
+      [](SlowSurvey& survey) {
+        const auto start = [](Client& client, auto done) { client.disconnect(std::move(done)); };
+        return start_client_call<void>(survey.cluster, SlowSurvey::kWriter, start)
+            .wait_for_result();
+      }};
+  for (size_t index = 0; index < calls.size(); ++index) {
+    SlowSurvey survey;
+    survey.write_until_extended();
+    EXPECT_LT(survey.measure_call([&] { EXPECT_TRUE(calls[index](survey)); }) / 1ms, 40) << index;
+    survey.cluster.stop_client(SlowSurvey::kWriter);
+    for (size_t record = 0; record < survey.write_times.size(); ++record) {
+      ASSERT_OK(verify_range(survey.peer, get_slot_range(record)));
+    }
+  }
+}
+
+TEST(SlowWriterTest, AppendsDoNotWaitForTheBatchAndFollowIt) {
+  const std::vector<std::function<void(SlowSurvey&)>> calls{
+      [](SlowSurvey& survey) { EXPECT_EQ(survey.writer.append("x"), survey.get_last_range().end); },
+      [](SlowSurvey& survey) { EXPECT_EQ(survey.peer.append("x"), survey.get_last_range().end); }};
+  for (size_t index = 0; index < calls.size(); ++index) {
+    SlowSurvey survey;
+    survey.write_until_extended();
+    EXPECT_LT(survey.measure_call([&] { calls[index](survey); }) / 1ms, 20) << index;
+    ASSERT_OK(verify_bytes(survey.peer, survey.get_last_range().end, "x"));
+    for (size_t record = 0; record < survey.write_times.size(); ++record) {
+      ASSERT_OK(verify_range(survey.peer, get_slot_range(record)));
+    }
   }
 }
 

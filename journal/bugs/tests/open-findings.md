@@ -8,6 +8,7 @@ A named test is a strict expected failure, unless its limit is stated. The other
 
 | Trigger | Effect | Test |
 |---|---|---|
+| A writer waits for its reader beside a much faster stream of new writes to the same file | Each wait takes a batch | `WriterThatWaitsBesideAFasterStreamKeepsItsRate` |
 | `recover` uses a backup that lacks any revision | The whole trash moves to `lost+found` | `RecoveryFromALaggingBackupKeepsTheTrash` |
 | A daemon thread stays in a call of a `TextIOWrapper` at the exit, or during `Client.close()` | Its text is lost, or unsaved when the wrapper is `closed`. The text is then only on the thread's C stack | `test_exit_saves_the_text_that_a_slow_daemon_thread_holds`, `test_wrapper_is_closed_only_after_an_overlapping_flush` |
 | Ctrl-C during the append of nested buffers | It is repeated | `test_interrupted_append_of_nested_buffers_is_stored_once` |

@@ -6,18 +6,21 @@ namespace seamfs::client {
 namespace {
 
 constexpr size_t kMaxRecentReadCount = 4096;
+constexpr Duration kMaxPollRoundDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
 void FileReader::read(ByteRange range, bool may_poll, Callback<ReadResult> callback) {
-  const bool is_poll = may_poll && polls_.is_poll(context_.runtime.get_time(), range);
+  const TimePoint now = context_.runtime.get_time();
+  const bool is_poll = may_poll && polls_.is_poll(now, range);
   auto read = std::make_shared<Read>(Read{.range = range,
                                           .callback = std::move(callback),
-                                          .is_poll = is_poll,
                                           .is_cacheable = !is_poll && record_read(range),
                                           .missing = RangeSet(range),
                                           .size = last_size_,
                                           .is_size_inherited = last_size_.has_value()});
+  if (is_poll)
+    read->poll_deadline = SEAMFS_RULE("C5.rounds") ? now + kMaxPollRoundDelay : TimePoint::max();
   read_prefetched(range, [this, read](const ExtentList& extents) { start_round(read, extents); });
 }
 
@@ -90,9 +93,10 @@ void FileReader::start_round(const ReadPointer& read, const ExtentList& prefetch
 
 // Sends one request per chunk, because a server reads a chunk atomically.
 void FileReader::send_requests(const ReadPointer& read) {
-  // A poll that has found some bytes may have waited for a batch, and must not wait for the next.
-  const auto mode = read->is_poll && read->extents.empty() ? wire::ReadRequest::POLL
-                                                           : wire::ReadRequest::COHERENT;
+  // A poll that is old or has some bytes may have waited for a batch, and must not wait for
+  // another.
+  const bool is_poll = context_.runtime.get_time() <= read->poll_deadline && read->extents.empty();
+  const auto mode = is_poll ? wire::ReadRequest::POLL : wire::ReadRequest::COHERENT;
   for_each_piece(read->missing.get_bounds(), [&](ByteRange piece) {
     const std::vector<ByteRange> gaps = read->missing.list_ranges(piece);
     if (gaps.empty()) return;

@@ -35,7 +35,7 @@ class FileReader {
   struct Read {
     ByteRange range;
     Callback<ReadResult> callback;
-    bool is_poll = false;
+    TimePoint poll_deadline = TimePoint::min();  // Later rounds are ordinary reads.
     bool is_cacheable = false;
     RangeSet missing;
     ExtentList extents;

@@ -58,7 +58,7 @@ void for_each_inode(const auto& chunks, const auto& visit) {
 void Flusher::add_write(FlushSource& source, ByteRange range) {
   const FileLayout& layout = source.get_layout();
   File& file = files_.try_emplace(layout.inode, runtime_).first->second;
-  file.extender.record_write(runtime_.get_time(), range.size());
+  file.extender.record_write(runtime_.get_time(), range);
   const bool is_extended = file.extender.is_extended();
   bool has_full_chunk = false;
   for_each_piece(range, [&](ByteRange piece) {
@@ -231,10 +231,9 @@ bool Flusher::can_extend_batch(InodeId inode, File& file) {
          !may_exceed_quota(inode, file);
 }
 
-// A quota counts saved bytes, so extended batches would exceed it by seconds of writes (M15). A
-// reservation has been charged in advance.
+// A quota counts saved bytes, so extended batches would exceed it by seconds of writes (M15). That
+// includes a reserved file, because no writer knows when all of them have used up the reservation.
 bool Flusher::may_exceed_quota(InodeId inode, File& file) {
-  if (session_.get_map().reserved_inodes.contains(inode)) return false;
   if (runtime_.get_time() >= file.next_quota_query_time) {
     file.next_quota_query_time = TimePoint::max();
     session_.query_quota(inode, scope_.bind([this, inode](const Result<bool>& has_quota) {

@@ -65,6 +65,14 @@ void CallbackTracker::check_timeouts(BlockingSessions& blocking_sessions) {
   for (auto& [key, pending] : pending_) {
     const SessionId holder = key.first;
     if (pending.receipt_time) {
+      // A poll's callback stays open for a whole batch, so a holder is usually cut off after its
+      // receipt. The timeout then counts from the holder's last message.
+      if (pending.callback.is_for_poll() && SEAMFS_RULE("C5.receipt")) {
+        if (contacts.get_idle_time(holder) <= pending.timeout.get_waited_time()) {
+          pending.timeout = {};
+        }
+        pending.timeout.count_interval(group_, holder);
+      }
       if (server.runtime.get_time() - *pending.receipt_time <= timeout / 2) continue;
       // A new receipt distinguishes a busy holder from one that was cut off after the first
       // receipt.
