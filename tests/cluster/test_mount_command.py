@@ -196,6 +196,33 @@ def test_sigterm_saves_open_files_and_unmounts(cluster, mounts, tmp_path, unique
     assert (mounts[0] / unique_name).read_bytes() == data
 
 
+def test_sigterm_saves_an_extended_batch(cluster, mounts, tmp_path, unique_name):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    command = [SEAMFS, "mount", cluster.client_file, tmp_path, "--foreground"]
+    records = []
+
+    def write_record():
+        """Returns True if more records are unsaved than a batch of 160 ms can hold."""
+        time.sleep(0.05)
+        records.append(random.randbytes(RECORD_SIZE))
+        os.write(descriptor, records[-1])
+        saved_count = read_metrics(port)["seamfs_client_saved_bytes_total"] / RECORD_SIZE
+        return len(records) - saved_count >= 6
+
+    with subprocess.Popen([*command, "--metrics-address", f"127.0.0.1:{port}"]) as process:
+        try:
+            wait_until(tmp_path.is_mount)
+            descriptor = os.open(tmp_path / unique_name, os.O_CREAT | os.O_WRONLY)
+            wait_until(write_record)
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+    with expect_errno(errno.ENOTCONN):
+        os.close(descriptor)
+    assert (mounts[0] / unique_name).read_bytes() == b"".join(records)
+
+
 def test_sigterm_after_lazy_unmount_keeps_the_next_mount(cluster, tmp_path, unique_name):
     command = [SEAMFS, "mount", cluster.client_file, tmp_path]
     with subprocess.Popen([*command, "--foreground"]) as process:
