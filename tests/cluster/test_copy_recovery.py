@@ -10,7 +10,7 @@ import shutil
 import subprocess
 
 import pytest
-from known_issues import needs_root
+from known_issues import expect_known_issue, needs_root, require_condition
 from local_cluster import SEAMFS, run_seamfs, wait_until
 from test_copy import (
     BLOCK_SIZE,
@@ -130,6 +130,27 @@ def test_copy_that_a_release_made_through_a_mount_continues(source, tmp_path):
     write_at(source.path / "line", 0, b"RECORD")
     run_copy(source.path / "line", tmp_path / "line")
     assert (tmp_path / "line").read_bytes() == b"RECORD"
+
+
+@pytest.mark.parametrize("is_same_file", [False, True])
+def test_copy_that_a_release_made_through_another_mount(source, mounts, tmp_path, is_same_file):
+    """Its inode number may be that of another cluster's file, so the bytes decide."""
+    other_path = mounts[1] / source.path.name / "line"
+    source.write("line", b"first boat")
+    run_copy(source.path / "line", tmp_path / "line")
+    identity = f"{other_path.stat().st_ino}-0"
+    edit_manifest(
+        tmp_path / MANIFEST_DIRECTORY / "manifest.json",
+        lambda body: body.update(source_identity=identity),
+    )
+    if is_same_file:
+        write_at(other_path, 10, b" again")
+        run_copy(other_path, tmp_path / "line")
+        assert (tmp_path / "line").read_bytes() == b"first boat again"
+    else:
+        write_at(other_path, 0, b"other")
+        expect_failure("which is a copy of", "copy", other_path, tmp_path / "line")
+        assert (tmp_path / "line").read_bytes() == b"first boat"
 
 
 @pytest.mark.parametrize("change", ["delete", "rename", "reuse"])
@@ -266,3 +287,13 @@ def test_source_in_a_mount_keeps_its_seal(source, restored, tmp_path):
     run_copy(source.path, tmp_path / "copy")
     run_copy(tmp_path / "copy", restored.location)
     assert is_sealed(restored / "line")
+
+
+@expect_known_issue("docs/known-issues.md, Copies")
+def test_restored_source_in_a_mount_keeps_its_later_seal(source, restored, tmp_path):
+    (tmp_path / "line").write_bytes(b"record")
+    run_copy(tmp_path / "line", source / "line")
+    seal(source / "line")
+    run_copy(source.path, tmp_path / "copy")
+    run_copy(tmp_path / "copy", restored.location)
+    require_condition(is_sealed(restored / "line"), "the exit status is 0, and the seal is lost")

@@ -1,4 +1,5 @@
 // A copy or a finding is deleted only after a proof that nothing is lost with it (D2 to D4, D8).
+#include "scenarios/expected_failure.h"
 #include "scenarios/replica_integrity_fixture.h"
 #include "shared/placement/membership.h"
 #include "tools/admin/maintenance.h"
@@ -162,6 +163,16 @@ TEST_F(LastIntactCopyTest, DrainEndsOnlyWhenItsUniqueBytesAreRestored) {
   ASSERT_TRUE(is_drained());
   cluster.stop_server(backup);
   ASSERT_OK(verify_damaged_range());
+}
+
+TEST_F(LastIntactCopyTest, DrainOfACrashedServerDoesNotEndBeforeItsComparison) {
+  delete_chunk_from_other_members();
+  cluster.stop_server(backup);
+  drain_backup();
+  cluster.run_for(30s);
+  ASSERT_FALSE(is_holder(get_group(), backup));
+  const Health health = assess_health(administrator.get_status());
+  EXPECT_KNOWN_FAILURE(!is_drain_complete(health, {backup}).value_or(false));
 }
 
 TEST_F(LastIntactCopyTest, CopyWithUniqueBytesIsRetainedUntilItsResyncEnds) {

@@ -138,8 +138,8 @@ Result<Destination::Relation> Destination::check_identity(SourceFile& source,
                                                           Replacement replacement) {
   const std::string identity = source.get_identity();
   if (origin != manifest_.origin) {
-    if (identity == manifest_.source_identity) {
-      if (is_unique_identity(identity)) return Relation::kSame;
+    if (is_same_identity(identity, manifest_.source_identity)) {
+      if (is_unique_identity(manifest_.source_identity)) return Relation::kSame;
       const auto is_moved = is_continuation(source, directory_, manifest_, context_);
       SEAMFS_RETURN_IF_ERROR(is_moved);
       if (*is_moved) {
