@@ -48,6 +48,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Clients go through another node instead of moving primaries](decisions/forwarding.md)
 - [Who changes the in-sync set, and how copies catch up](decisions/group-recovery.md)
 - [Idle connections blocked clients and stopped servers](decisions/idle-connections.md)
+- [Small writes of idle writers: no bypass, and no wait for wider stripes](decisions/idle-writers.md)
 - [Rebuilding a damaged index](decisions/index-rebuild.md)
 - [Fragments on the index members](decisions/index-weights.md)
 - [Inode leases](decisions/inode-leases.md)
@@ -77,6 +78,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A rack holds two fragments of a stripe](decisions/rack-slots.md)
 - [The read path: cold reads, the readers' CPU time and small calls](decisions/read-path.md)
 - [Refused bytes stay in the cache](decisions/refused-bytes.md)
+- [Repair beside paced writers](decisions/repair-beside-paced-writers.md)
 - [Repair in partial sums, with a guaranteed share](decisions/repair-in-partial-sums.md)
 - [Fan-out or chain replication](decisions/replication-fan-out.md)
 - [Splitting the client's router](decisions/request-routing.md)
@@ -94,6 +96,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Servers verify a file's layout](decisions/signed-layouts.md)
 - [What a run of the simulator does and checks](decisions/simulator-runs.md)
 - [Detecting slow targets](decisions/slow-targets.md)
+- [Larger batches for slow writers](decisions/slow-writers.md)
+- [The slowest requests](decisions/slowest-requests.md)
 - [Round trips of small files, and the cost of small writes](decisions/small-files.md)
 - [Small writes: combined at the primary, and converted behind the writers](decisions/small-writes.md)
 - [A ledger for each disk's space](decisions/space-ledger.md)
@@ -145,6 +149,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Repair on separate machines](measurements/repair-on-machines.md)
 - [The rate of stripe repair](measurements/repair-rate.md)
 - [Making 100,000 seeds pass in each mode](measurements/seed-sweeps.md)
+- [The slow survey's cost in the servers](measurements/slow-survey-in-the-servers.md)
 - [What the first seed sweeps with stripes found](measurements/stripe-sweeps.md)
 - [The survey's speed against the baseline](measurements/survey-speed.md)
 - [System calls and wasted work in a survey](measurements/system-calls-and-wasted-work.md)
@@ -178,10 +183,14 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Three known issues of copies](bugs/copy/followers-and-losses.md)
 - [A copy trusted the paths and modes of a tree that other users change](bugs/copy/hostile-local-trees.md)
 - [A copy kept the old bytes of a mapped source](bugs/copy/mapped-source.md)
+- [`copy` and `verify` saw neither seals nor installations through a mount](bugs/copy/mount-hides-seal-and-installation.md)
 - [An error at the close of standard output was ignored](bugs/copy/output-was-not-closed.md)
 - [A resumed copy succeeded although its bytes were overwritten](bugs/copy/overwritten-during-an-interruption.md)
 - [A follower kept the same replaced bytes at each retry](bugs/copy/refused-overwrite-filled-the-destination.md)
+- [A copy of 0.4.0 was refused from another mount](bugs/copy/released-copy-refused-from-another-mount.md)
 - [`--repair` left zeros, or destroyed replaced bytes](bugs/copy/repair-left-zeros.md)
+- [The restore of a killed follower's copy was refused as another file](bugs/copy/restore-of-a-killed-follower-is-refused.md)
+- [A restored file that is copied through a mount loses its later attributes](bugs/copy/restored-file-in-a-mount-loses-later-attributes.md)
 - [Keys and replies of S3 that the copy did not expect](bugs/copy/s3-keys-and-replies.md)
 - [Salvage stopped at the first damage, or forgot it](bugs/copy/salvage-stopped-at-damage.md)
 - [`copy` exited with 0 for an incomplete destination](bugs/copy/success-was-assumed.md)
@@ -242,6 +251,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A drain left every metadata backup on the drained servers](bugs/metadata/drain-leaves-the-only-backup.md)
 - [etcd's certificate expired without a warning](bugs/metadata/etcd-certificate-expires-unnoticed.md)
 - [etcd's discovery stalled cold starts](bugs/metadata/etcd-discovery-stall.md)
+- [Every probe of etcd began with a TLS handshake](bugs/metadata/etcd-probes-reconnect.md)
 - [Two managers on each other's etcd directories have no stable leader](bugs/metadata/exchanged-etcd-directories.md)
 - [An etcd directory of another installation](bugs/metadata/foreign-etcd-directory.md)
 - [An idle connection hid a restarted manager for 20 s](bugs/metadata/idle-standby-connection.md)
@@ -262,7 +272,9 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A recovery restored a deleted name and lifted a protection](bugs/metadata/recovery-restores-deleted-name.md)
 - [A recovery without one server moved the whole trash to `lost+found`](bugs/metadata/recovery-revives-the-trash.md)
 - [`recover` undid a revocation, and forgot the names of writers](bugs/metadata/recovery-undoes-a-revocation.md)
+- [`recover` undid `accept-loss`, `remove-server`, `maintenance` and `evict`](bugs/metadata/recovery-undoes-accept-loss.md)
 - [A recovery without two servers served old bytes](bugs/metadata/recovery-without-a-returned-server.md)
+- [A recovery without one known and one new server served old bytes](bugs/metadata/recovery-without-an-unknown-server.md)
 - [A second recovery from a file ranked it wrongly](bugs/metadata/repeated-recovery.md)
 - [An old etcd deleted a restored file](bugs/metadata/restored-file-expires-in-an-old-store.md)
 - [Seed 73005055 made no progress after three of six servers were destroyed](bugs/metadata/seed-waits-for-remove-server.md)
@@ -386,6 +398,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A missing stripe kept its file's other stripes from being collected](bugs/replication/missing-stripe-retains-the-others.md)
 - [A drain deleted the intact replicas of reported files](bugs/replication/moves-of-differing-replicas.md)
 - [An old disk passed for the member that lags](bugs/replication/old-disk-passes-for-the-lagging-member.md)
+- [An old image of a missing disk counted as its return](bugs/replication/old-image-counts-as-the-missing-disk.md)
 - [A read waited for all queued repairs](bugs/replication/read-behind-queued-repairs.md)
 - [A read after `accept-loss` made a returned disk's copy be overwritten](bugs/replication/read-of-a-band-outranks-a-returned-disk.md)
 - [The repair of a corrupt chunk copied the holes of a differing replica](bugs/replication/repair-copies-a-hole.md)
@@ -403,6 +416,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A scrub of three copies counted as a scrub of all](bugs/replication/scrub-omits-an-absent-holder.md)
 - [A scrub without the differing member cleared its finding](bugs/replication/scrub-without-a-member-clears-its-finding.md)
 - [The 17th recovery forgot a gap](bugs/replication/seventeenth-recovery-forgets-a-gap.md)
+- [A move deleted a replica without comparing it](bugs/replication/surplus-copy-was-not-compared.md)
 - [A returning server deleted the only intact copy](bugs/replication/surplus-copy-was-the-only-intact-one.md)
 - [A truncate during a resync made a backup drop a lost reference](bugs/replication/truncate-during-a-resync-drops-a-lost-reference.md)
 - [A truncate in thousands of groups never ended](bugs/replication/truncate-in-thousands-of-groups.md)
@@ -420,6 +434,8 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A pending drain blocked `accept-loss`](bugs/servers/drain-blocks-accept-loss.md)
 - [A blocked drain completed when its server stayed down](bugs/servers/drain-of-a-stopped-server.md)
 - [Another server's disk disabled an intact disk](bugs/servers/foreign-disk-index.md)
+- [A halted disk left a pending channel open](bugs/servers/halt-leaves-a-pending-channel-open.md)
+- [A new primary's handshakes delayed fsync for seconds](bugs/servers/handshakes-delay-a-new-primary.md)
 - [Harmless demotion](bugs/servers/harmless-demotion.md)
 - [A disk that hung in a RocksDB flush stopped the other disks](bugs/servers/hung-flush-stops-other-disks.md)
 - [A hung read went unnoticed while other reads completed](bugs/servers/hung-read-beside-other-reads.md)
@@ -430,10 +446,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [Status was healthy while one rack had several of a group's replicas](bugs/servers/maintenance-of-a-rack-with-two-replicas.md)
 - [A new disk inherited the drain of a removed one](bugs/servers/new-disk-inherits-a-drain.md)
 - [A late server stopped the upgrade from format 1](bugs/servers/new-groups-during-an-upgrade-from-format-1.md)
+- [Noise demoted half of the servers](bugs/servers/noise-demotes-half-of-the-servers.md)
 - [Overload must not look like failure](bugs/servers/overload-cascade.md)
 - [After a restart of all servers, peers reported each other](bugs/servers/peers-report-a-busy-listener.md)
 - [A power loss counted as a slow link](bugs/servers/power-loss-counted-as-a-slow-link.md)
 - [Record locks turned one restart into endless failovers](bugs/servers/record-locks-prevent-failover.md)
+- [The refusal of a channel was lost](bugs/servers/refusal-of-a-channel-was-lost.md)
 - [`remove-server` called a dead server up](bugs/servers/remove-server-refuses-a-dead-server.md)
 - [A second process replaced a running server at a manager failover](bugs/servers/second-process-wins-a-failover.md)
 - [Status named a slow link only about half of the time](bugs/servers/slow-link-is-not-named.md)
@@ -445,6 +463,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 
 ## Bugs: sessions
 
+- [A client that only waited for a lock lost its session](bugs/sessions/absent-lock-waiter-loses-its-session.md)
 - [An append replaced another node's synced write](bugs/sessions/append-replaces-a-queued-write.md)
 - [Without managers, one broken link hides a write](bugs/sessions/broken-link-without-managers.md)
 - [A truncate under a lost lock erased the next holder's bytes](bugs/sessions/change-under-a-lost-lock.md)
@@ -462,6 +481,7 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A lock test ended an absent writer's session](bugs/sessions/lock-test-ends-session.md)
 - [A loss of refused bytes was forgotten](bugs/sessions/lost-bytes-of-a-closed-file.md)
 - [Another process's overwrite erases the writer's loss report](bugs/sessions/overwrite-erases-the-writers-loss-report.md)
+- [A poll waits too long for an absent writer, or for two batches](bugs/sessions/poll-waits-too-long.md)
 - [A killed writer kept its rate](bugs/sessions/rates-of-a-dead-client.md)
 - [Cached reads of a sparse file made writes fail](bugs/sessions/read-leases-block-writes.md)
 - [A restarting server blocked a dead client's bytes](bugs/sessions/restarts-block-the-fence.md)
@@ -490,10 +510,12 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [One full disk blocked the repair of stripes](bugs/space/full-disk-blocks-stripe-repair.md)
 - [Concurrent large appends take reserved space](bugs/space/large-appends-take-a-reservation.md)
 - [An open deleted file counted as free space](bugs/space/open-deleted-file-is-free-space.md)
+- [Other programs' bytes made an empty cluster purge its trash](bugs/space/other-programs-purge-the-trash.md)
 - [Fast overwrites purged the trash](bugs/space/overwrites-purge-the-trash.md)
 - [A reserved file's overwrites released its space to other files](bugs/space/overwrites-release-a-reservation.md)
 - [A partly saved append blocks on full disks](bugs/space/partly-saved-append-blocks-on-full-disks.md)
 - [An absent server purged the trash](bugs/space/reboot-purges-the-trash.md)
+- [The long batches of a reserved file exceed its quota](bugs/space/reserved-batches-exceed-a-quota.md)
 - [A reserved file takes another file's reservation](bugs/space/reserved-file-takes-another-reservation.md)
 - [A restore put 60 MB into a quota of 2 MB](bugs/space/restore-exceeds-a-quota.md)
 - [A refused second process made the manager purge files from the trash](bugs/space/second-process-purges-the-trash.md)
@@ -515,10 +537,14 @@ code of its time, under the names of that time; [the manual](../README.md#docume
 - [A column update took healthy servers down](bugs/stripes/column-update-of-a-stripe.md)
 - [A client could replace the saved records of its own session in a write-once file](bugs/stripes/conflicting-fragment.md)
 - [A disk was "repairing" for good](bugs/stripes/corrupt-fragment-of-a-retained-stripe.md)
+- [Repair deleted the corrupt fragments of a retained stripe](bugs/stripes/corrupt-fragments-of-a-retained-stripe.md)
 - [A dead writer's stripe stayed one fragment short](bugs/stripes/duplicate-blocks-a-completion.md)
 - [Status counted stripes with a duplicate as lacking a fragment](bugs/stripes/duplicates-counted-as-missing.md)
 - [A flush that outlasted an accepted loss was saved by a stride that no group stored](bugs/stripes/flush-by-a-lost-stride.md)
 - [Overwritten stripes stayed after a full stop with an empty disk](bugs/stripes/full-stop-retains-overwritten-stripes.md)
+- [A heartbeat hides that a writer waits for its reader](bugs/stripes/heartbeat-hides-a-stall.md)
+- [Complete sets listed their fragments without pause](bugs/stripes/idle-passes-list-without-pause.md)
+- [The primary's wait for idle writers tripled the fsync of writers in lockstep](bugs/stripes/idle-wait-slows-lockstep-writers.md)
 - [`accept-loss` never completed for a lost stripe with dead bytes](bugs/stripes/loss-of-overwritten-stripes.md)
 - [`seamfs maintenance` called a stop safe while another server was down](bugs/stripes/maintenance-after-another-failure.md)
 - [Old copies of disks with fragments](bugs/stripes/old-fragment-disks.md)

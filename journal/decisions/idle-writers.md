@@ -1,4 +1,4 @@
-# Small writes of idle writers: wider combined stripes, and no bypass
+# Small writes of idle writers: no bypass, and no wait for wider stripes
 
 ## Problem
 
@@ -10,7 +10,14 @@ A writer that calls fsync after each record cannot batch. 400 of them at 300 MB/
 2. **A primary sent a batch as soon as it had 384 KiB,** which is 12 puts for nine records. It could not know whether a longer wait would slow the writers.
 3. **The end of a burst** was too small for a stripe, and was replicated.
 
-## Decision
+## Outcome
+
+**Only `S10.idle` is kept.** 2f0a9f21 has all three rules, and the measurements below are of that commit. A tester (a model) then ran 24 writers that fsync, meet at a barrier and compute for 50 ms.
+Their median fsync rose from 9 to 12 ms to 33 ms, and their step from 70 to 74 ms to 88 or 89. The guess that an idle writer loses nothing by waiting holds only for one that keeps to a clock, and the client cannot tell which it is.
+So `S12.idle` was removed, and with it `S12.remainder`, whose gain was never measured without it. `PauseBeforeAShotDoesNotLengthenItsSync` fails with them, at 3.2 times the duration.
+The CPU time with `S10.idle` alone was not measured at the full size.
+
+## The three rules
 
 The client measures its idle time, from its last commit to its next batch, up to 50 ms.
 

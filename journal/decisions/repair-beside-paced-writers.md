@@ -74,7 +74,7 @@ The second repair wrote 29.5 GB in 47 s, which is **630 MB/s**. It took 4 s to r
 - Three sets had lost both servers, and had twice the bytes but the same share.
 - The sets measured unqueued transfers of 2 to 48 ms, and therefore ran 4 to 32 tasks for each member. The low values came from an earlier repair's state or from deletions of duplicates.
 
-The shares, a cap of 16 tasks, a baseline from rebuilds alone and a faster start answer these. They ran only in the simulator.
+The shares, a cap of 16 tasks, a baseline from rebuilds alone and a faster start answer these. With them, [the 2 TB survey](../measurements/where-the-time-goes.md#the-brief-at-66-gbs) had 840 MB/s on the plateau and 650 in all, for a smaller repair.
 
 | Limits on queues | Result |
 |---|---|

@@ -245,3 +245,62 @@ Questions that need the full size, for the same reasons:
 1. Does the 2 TB survey, paced at 6.6 GB/s, save 6 GB/s in every 10 s while two servers of one group are lost and repaired? Do the readers with sufficient links stay within 3 s?
 2. Does [the new repair](../decisions/repair-beside-paced-writers.md) reach 800 MB/s beside it, and does the repaired file verify after a kill of every process?
 3. What is the longest fsync of 2,000 unpaced writers after [the changes to handovers](../decisions/slowest-requests.md)?
+
+3 managers, 120 servers, 50 writer machines and 40 reader machines of 4 vCPUs, with the commands above and `--rate 6.6GB`. One run each.
+**These machines were faster and quieter than those of the run above,** whose readers received 8.7 GB/s in all and whose servers 28.9. So the two runs do not measure the changes.
+The better read delay follows from the readers' links, and no code was changed for it. The program still had the primary's [wait for idle writers](../decisions/idle-writers.md), and lacked later corrections of the write-back.
+
+### The brief at 6.6 GB/s
+
+The primary and a backup of one group were killed at the same instant, after 160 s.
+
+| | Writers | Servers | Readers |
+|---|---|---|---|
+| Raw rate in all, GB/s | 32.4, sending | 37.1, with both directions busy | 16.3 on the 38 that were measured, receiving |
+| Least time, s | 77; **303** at the pace | 67 | 123 |
+| Half of the machines, 90% and the last had finished, s | 303, 303, **388** | | 303, 387, **388** |
+| Median machine up to 303 s, % of the time: computing (SeamFS alone) | 21 (9) | 37 (13) | 31 (7) |
+| Its CPU was stolen (ninth decile) | 2 (8) | 3 (10) | 3 (9) |
+| Sending, receiving, as % of its raw rate | 25, 0 | 22, 25 | 0, 44 |
+| On disk | 0 | 18 | 0 |
+| Waiting | 48 in fsync: 33 for the stripe and 23 for commits, which can overlap. The rest for the pace | For requests | For the writers |
+| Why the last was last | A slower machine: 25 to 42% stolen, and a round trip of 40 ms against 6 | | Eight readers followed that machine |
+
+**Every manager and server was killed at about 350 s, while that one machine still wrote.** The kill was meant for the finished survey. The last column below has the 49 writer machines and 32 readers that had ended before it.
+
+| Single requests, ms | p50 | p99 | Longest | Longest without that machine |
+|---|---|---|---|---|
+| `pwrite` | 0.014 | 0.1 | 215 | 215 |
+| fsync | 40 | 124 | 7,379 | **1,044** |
+| Stripe | 27 | 76 | 1,342 | 239 |
+| Commit, 1.91 for each fsync | 9 | 49 | 7,114 | 956 |
+| Lookup | 57 | 103 | 2,282 | 1,007 |
+| Fragment read | 6 | 42 | 721 | 478 |
+| Write to read | 107 | **239** | 7,458 | 1,133 |
+
+- The worst sliding 10 s of the first 303 saved **6.51 GB/s**, during the repair. Each of the nine seconds around the two kills saved 6.6.
+- The slow machine's longest fsync before the restart was not recorded by itself. It saved at least 20 MB in each of its first 329 seconds.
+- Write-to-read p99 was 197 to 256 ms on 38 readers, and 428 and 856 ms on two that followed the slow machine. The raw rates of 38 readers were 323 to 577 MB/s, for a share of 165. Those of the other two, with 226 and 243 ms, were not measured.
+- Repair began after the timeout of 60 s, and status showed full redundancy at 256 s, 47 s before the paced end. It wrote 22 GB in 34 s, which is **650 MB/s, and 840 in the 24 s that wrote 92% of them.**
+  That counter includes balancing. Status's count of incomplete stripes gives 825 for that period. The rest is a start of 2 s and a tail of 8 s, in which fewer than half of the 29 sets still worked.
+  The mean fsync rose from 41 to 65 ms. The servers again rebuilt or moved 11 GB before the timeout.
+- Eight servers were demoted during the first 303 s, at most three at once. The running servers ended with 1.28 bytes for each byte, 87% full.
+- After the restart of 118 servers, 90 readers verified all 2 TB in 134 s. No byte was wrong, then or during the survey.
+
+### The peak with 2,000 writers
+
+A new cluster on the same machines, 100 readers, 62 s, no fault.
+
+| | |
+|---|---|
+| Saved GB/s; worst of six intervals of 10 s | 14.7; 14.1 |
+| Median reader, server and writer machine: % of the raw rate | **88**, 56, 61 |
+| Median server: computing (SeamFS alone), stolen, on disk, % | 63 (24), 5, 34 |
+| fsync p50, p99, longest, ms | 168, 671, **3,921** |
+| Stripe p50, commit p50, ms | 103, 46 |
+| Write to read p50, p99, s | 2.1, 40 |
+| Until every writer had connected and written, s | 7.9 |
+| Half of the reader machines, 90% and the last had finished, s | 66, 95, 96; two were stopped unfinished |
+
+**The longest fsync still misses 2 s.** It was at most 1.4 s on 45 writer machines, although eleven servers were demoted, and 2.2 to 3.9 s on five with consecutive writers.
+The one of those whose progress was examined stalled from 37 to 40 s. At 37.5 s the manager demoted a server whose disk had a delay of 3.5 s. Consecutive writers share a column, so that server may have been their primary. This was not traced.

@@ -14,4 +14,5 @@
 - **Tests.** `LastIntactCopyTest`: `SurplusCopyRestoresBytesThatNoScrubHasFoundMissing` (formerly an expected failure), `DrainEndsOnlyWhenItsUniqueBytesAreRestored`
   and `CopyWithUniqueBytesIsRetainedUntilItsResyncEnds`, with the rules `D8.compare`, `D8.drain` and `D8.resync`. Three `…Explains…` tests show that ordinary absences cause no resync.
 - **Cost.** Each move reads the group's index once more on both disks, and transfers no file bytes. `drain --wait` also waits for that and for the primary's verification.
-- **Limits.** Bytes that an evicted truncate or epoch may explain are deleted. Only the presence of bytes is compared, as in a resync. A drained disk that is down is not compared.
+- **Limits.** Bytes that an evicted truncate or epoch may explain are deleted. Only the presence of bytes is compared, as in a resync. **Open:** a drained disk that is down is not compared, and `drain --wait` exits with 0.
+  A tester (a model) showed that with real processes in 2 of 2 runs. `DrainOfACrashedServerDoesNotEndBeforeItsComparison` is its expected failure. No fix was tried: the drain of a dead server must still be able to end.
