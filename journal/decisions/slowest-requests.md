@@ -1,6 +1,6 @@
 # The slowest requests
 
-With 2,000 unpaced writers [the longest fsync took 8.5 s](../measurements/where-the-time-goes.md#the-peak), without a fault. The target is 2 s. **It is not shown to be met:** the runs below reached 4.0 to 5.4 s.
+With 2,000 unpaced writers [the longest fsync took 8.5 s](../measurements/where-the-time-goes.md#the-peak), without a fault. The target is 2 s. **It is not met:** the runs below reached 4.0 to 5.4 s, and [the full size](../measurements/where-the-time-goes.md#the-peak-with-2000-writers) 3.9 s.
 
 ## Where the time goes
 

@@ -47,6 +47,25 @@ That cluster used 0.62 cores while idle: 0.22 in the servers, nearly all for 4,8
 [a bug](../bugs/metadata/etcd-probes-reconnect.md). At the full size the servers' part is 0.7 core-seconds per GB, and 0.9 more for 50 s afterwards.
 An earlier figure of 12 came from a survey at a quarter of the rate.
 
+## After all changes
+
+`bench/slow_survey.py --idle-seconds 40` on an idle 32-vCPU guest with the same cluster on tmpfs, after a discarded unpaced survey. 90845dad ran three times, alternating with the unpaced survey of b63f1d44.
+
+| Core-seconds per GB | Unpaced, b63f1d44 | Unpaced | 300 MB/s | With `--poll` |
+|---|---|---|---|---|
+| Writers | 2.6, 2.8, 2.7 | 2.7, 2.7, 3.0 | 5.5, 5.8, 6.0 | 6.4, 6.4, 6.6 |
+| Readers | 1.8, 1.9, 1.8 | 1.9, 1.8, 2.0 | 2.8, 2.9, 3.0 | 5.1, 5.2, 5.3 |
+| Servers | 7.5, 7.8, 7.5 | 7.6, 7.4, 8.0 | 10.5, 11.0, 11.5 | 13.6, 13.9, 14.0 |
+| Servers in the next 40 s | | | 1.5, 1.6, 1.8 | 2.1, 2.3, 2.1 |
+| In all | 12.0, 12.5, 12.0 | 12.1, 11.9, 12.9 | 20.3, 21.2, 22.3 | 27.3, 27.8, 28.0 |
+| **Over unpaced** | | | **1.67, 1.78, 1.72** | **2.24, 2.34, 2.17** |
+| GB/s | 2.85, 2.52, 2.74 | 2.87, 2.86, 2.54 | 0.30 | 0.30 |
+| Stored bytes for each byte, at the end | 1.30 | 1.30 | 1.30 | 1.31, 1.30, 1.30 |
+| fsync p99, ms | 470, 587, 512 | 394, 537, 570 | 67, 75, 78 | 113, 86, 84 |
+| Write to read p99, s | 3.1, 3.9, 2.9 | 3.4, 3.4, 3.4 | 1.3 | 1.2 to 1.3 |
+
+The targets of 2 and 3 hold in every run. The managers and etcd are not counted. The unpaced rate is unchanged within the noise, and so is its [read delay](../decisions/slowest-requests.md#the-read-delay-on-one-machine).
+
 ## Not built
 
 | Option | Gain in the slow survey, calculated | Why not |
